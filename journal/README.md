@@ -230,6 +230,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-voter-that-nobody-hears](a-voter-that-nobody-hears.md): a controller that was cut off counted towards "healthy" and "safe to stop"
 - [copies-that-cannot-reach-each-other](copies-that-cannot-reach-each-other.md): `safe-to-stop` counted two copies with a cut link between them
 - [a-new-node-at-an-old-address](a-new-node-at-an-old-address.md): its answer was taken for the lost node's too, and stored bytes were billed twice
+- [the-next-controller-fences-for-every-journal](the-next-controller-fences-for-every-journal.md): `safe-to-stop` checked the leading controller's heirs only against its own journals
+- [an-idle-disk-that-hangs](an-idle-disk-that-hangs.md): a node that could flush nothing counted towards "healthy" and "safe to stop"
+- [many-surveys-at-once](many-surveys-at-once.md): nodes that were busy answering about health were taken for dead
 - [small-things-for-operators](small-things-for-operators.md): a stack trace for early data, another for a deleted topic, and wrong versions in the documents
 - [delivered-but-never-stored](delivered-but-never-stored.md): a forgotten producer's second batch overtook its first, and librdkafka reported both
 - [early-is-not-out-of-order](early-is-not-out-of-order.md): an answer that made librdkafka duplicate or stop

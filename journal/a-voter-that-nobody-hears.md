@@ -7,7 +7,7 @@ the other follower's stop, which lost the quorum.
 but never asked about health during it.
 
 **Fix.** Each voter already questions the others every second. Its status now lists those that answered the latest question, and a
-leader leaves out any that has acknowledged no append for 3 s, as one with a hung disk doesn't. A pair that doesn't hear each other makes the cluster
+leader leaves out any that has acknowledged no append for 3 s. (An idle one acknowledges even if [its disk hangs](an-idle-disk-that-hangs.md).) A pair that doesn't hear each other makes the cluster
 DEGRADED, and `quire controller list` shows it. A controller is safe to stop only if a majority remain that all hear each other, and
 that the leader hears.
 

@@ -14,7 +14,7 @@ A full disk had been overlooked in the same way, and now counts as no copy unles
 Constant heartbeats between all nodes would have cost idle CPU for an answer that is rarely wanted, and an older one. The probes that pace bulk bytes
 weren't used, since one that waited for a connection would look like a queue.
 
-**Tests.** `StopCheckTest.twoCopiesThat…` and the two after it, `DiagnosisTest.soAreNodes…`, `PeerLinksTest.aNodeIsReachedOnlyIf…`. The
+**Tests.** `StopCheckTest.twoCopiesThat…` and the one after it, `.twoCopiesAreNotEnoughIfOneIsFull…`, `DiagnosisTest.soAreNodes…`, `PeerLinksTest.aNodeIsReachedOnlyIf…`. The
 fault `TWO_NODE_CUT` now asks a bystander about health.
 
 **Cost.** A new kind of peer message. Each survey sends two small messages each way between every two nodes, and leaves a connection open

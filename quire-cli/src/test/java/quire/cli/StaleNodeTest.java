@@ -80,7 +80,7 @@ class StaleNodeTest {
     @Test
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     void butNotWhileItMayHoldTheOnlyCopyOfSomeUsage() {
-        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of());
+        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of(), false);
         afterOrder = report(true, drained(NodeState.READY, holding));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
 
@@ -100,7 +100,8 @@ class StaleNodeTest {
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
         var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs);
-        var own = new NodeReport(7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles, Set.of());
+        var own =
+                new NodeReport(7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles, Set.of(), false);
         afterOrder = report(true, drained(NodeState.READY, own));
         return quire("decommission 7 --timeout 0");
     }

@@ -60,6 +60,7 @@ final class Diagnosis {
         checkMoves(journals);
         nodes.forEach(this::checkNode);
         checkLinks();
+        survey.hungDisksAmong(List.copyOf(ids)).ifPresent(lesser::add);
         checkCopies(journals);
         checkHosts(journals);
         return new ClusterReport(

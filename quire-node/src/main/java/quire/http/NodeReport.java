@@ -23,6 +23,7 @@ import quire.storage.StoreStats;
  * @param holdsUsage whether its disk may be needed for the tenants' totals. Only decommissioning ends that.
  * @param givenUpFiles how many files of messages that were set aside are on its disk
  * @param reaches the nodes that have just answered it on the peer port; empty unless it was asked to try its links
+ * @param diskHangs whether a trial flush has just failed or taken too long; it tries one when it tries its links
  */
 public record NodeReport(
         int id,
@@ -35,7 +36,8 @@ public record NodeReport(
         long metadataVersion,
         boolean holdsUsage,
         int givenUpFiles,
-        Set<Integer> reaches) {
+        Set<Integer> reaches,
+        boolean diskHangs) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     NodeReport(
@@ -47,19 +49,21 @@ public record NodeReport(
             @Nullable QuorumStatus quorum,
             StoreStats storage,
             Set<Integer> reaches) {
-        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0, reaches);
+        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0, reaches, false);
     }
 
     /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
     static NodeReport take(NodeView node, boolean triesLinks) {
+        CompletableFuture<Boolean> flushes = triesLinks ? node.tryDisk() : CompletableFuture.completedFuture(true);
         Set<Integer> reaches = triesLinks ? node.reachedNodes() : Set.of();
+        boolean diskHangs = !flushes.join();
         BrokerStatus engine = statusOf(node).join();
-        return of(node, engine, node.givenUpFiles(), reaches);
+        return of(node, engine, node.givenUpFiles(), reaches, diskHangs);
     }
 
     /** For health checks and metrics, which mustn't wait for the disk, and so know of no files. */
     static CompletableFuture<NodeReport> brief(NodeView node) {
-        return statusOf(node).thenApply(engine -> of(node, engine, 0, Set.of()));
+        return statusOf(node).thenApply(engine -> of(node, engine, 0, Set.of(), false));
     }
 
     /** Fails with an {@link ApiException} if the engine thread is stuck. */
@@ -72,7 +76,8 @@ public record NodeReport(
                 });
     }
 
-    private static NodeReport of(NodeView node, BrokerStatus engine, int givenUpFiles, Set<Integer> reaches) {
+    private static NodeReport of(
+            NodeView node, BrokerStatus engine, int givenUpFiles, Set<Integer> reaches, boolean diskHangs) {
         QuorumStatus quorum = node.quorum().orElse(null);
         var reasons = new ArrayList<>(node.stalls());
         if (quorum != null && !quorum.mayVote()) {
@@ -105,7 +110,8 @@ public record NodeReport(
                 node.broker().cluster().version(),
                 !node.hasHandedOverUsage(),
                 givenUpFiles,
-                reaches);
+                reaches,
+                diskHangs);
     }
 
     boolean mayVote() {

@@ -79,6 +79,9 @@ public interface NodeView {
     /** The running nodes that answer it on the peer port now. It may wait 1.5 s, so not for the port's thread. */
     Set<Integer> reachedNodes();
 
+    /** Whether its disk takes a write and a flush now. The answer comes within 1.5 s. */
+    CompletableFuture<Boolean> tryDisk();
+
     /** What it has sent to other nodes since it started. */
     long peerSentBytes();
 

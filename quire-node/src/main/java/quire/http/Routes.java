@@ -13,11 +13,18 @@ import quire.model.NodeInfo;
 final class Routes {
     private static final int SLOW_REQUESTS_AT_ONCE = 32;
 
+    /** A survey takes a node that refuses it for dead, so there are reports enough for all the surveys of 48 nodes. */
+    private static final int REPORTS_AT_ONCE = 192;
+
+    private static final int SURVEYS_AT_ONCE = 4;
+
     private final NodeView node;
     private final HealthChecks health;
     private final Orders orders;
     private final TenantRoutes tenants;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
+    private final Semaphore reports = new Semaphore(REPORTS_AT_ONCE);
+    private final Semaphore surveys = new Semaphore(SURVEYS_AT_ONCE, true);
 
     Routes(NodeView node) {
         this.node = node;
@@ -34,10 +41,10 @@ final class Routes {
                 health.report().thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
-            case "GET /api/node" -> slowly(() -> Response.json(NodeReport.take(node, request.has("links"))));
-            case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
-            case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
-            case "GET /api/stray-nodes" -> slowly(() -> Response.json(StrayNodes.find(node)));
+            case "GET /api/node" -> within(reports, () -> Response.json(NodeReport.take(node, request.has("links"))));
+            case "GET /api/cluster" -> surveying(() -> Response.json(cluster()));
+            case "GET /api/safe-to-stop" -> surveying(() -> Response.json(safeToStop(request.number("node"))));
+            case "GET /api/stray-nodes" -> surveying(() -> Response.json(StrayNodes.find(node)));
             case "GET /api/search" ->
                 slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
             case "GET /api/topic" ->
@@ -74,11 +81,25 @@ final class Routes {
     }
 
     private CompletableFuture<Response> slowly(Supplier<Response> work) {
-        if (!slowRequests.tryAcquire()) {
+        return within(slowRequests, work);
+    }
+
+    private CompletableFuture<Response> surveying(Supplier<Response> work) {
+        return slowly(() -> {
+            surveys.acquireUninterruptibly();
+            try {
+                return work.get();
+            } finally {
+                surveys.release();
+            }
+        });
+    }
+
+    private static CompletableFuture<Response> within(Semaphore slots, Supplier<Response> work) {
+        if (!slots.tryAcquire()) {
             throw new ApiException(ApiException.UNAVAILABLE, "too many requests at once; try again");
         }
-        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread)
-                .whenComplete((_, _) -> slowRequests.release());
+        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread).whenComplete((_, _) -> slots.release());
     }
 
     /** A front door resets the clients of a node that fails this, so it fails only if the node turns them away itself. */

@@ -24,10 +24,8 @@ public record StopCheck(
     /** @param current whether a controller confirmed that the survey's topology is up to date */
     static StopCheck of(int node, Survey survey, boolean current) {
         var reasons = new ArrayList<String>();
-        List<JournalRow> held = survey.topology().journals().stream()
+        List<JournalRow> needy = survey.topology().journals().stream()
                 .filter(row -> row.replicas().contains(node))
-                .toList();
-        List<JournalRow> needy = held.stream()
                 .filter(row -> without(node, copies(row, survey)).size() < JournalRow.MIN_COPIES)
                 .toList();
         var journals = new TreeSet<>(needy.stream().map(JournalRow::id).toList());
@@ -49,7 +47,7 @@ public record StopCheck(
         }
         if (current) {
             Map<String, List<Integer>> stalled = new LinkedHashMap<>();
-            held.stream()
+            survey.topology().journals().stream()
                     .filter(row -> !journals.contains(row.id()))
                     .forEach(row -> whyNoWrites(node, row, survey)
                             .ifPresent(why -> stalled.computeIfAbsent(why, _ -> new ArrayList<>())
@@ -63,6 +61,7 @@ public record StopCheck(
         if (!controllers.isEmpty()) {
             reasons.add("the controllers would have no majority; wait for " + Phrases.of("controller", controllers));
             reasons.addAll(Links.ofVoters(survey).faultsAmong(survey.voters()));
+            survey.hungDisksAmong(controllers).ifPresent(reasons::add);
         }
         if (!current) {
             reasons.add("no controller answers, so the node's journals couldn't be handed over");
@@ -70,9 +69,20 @@ public record StopCheck(
         return new StopCheck(node, reasons.isEmpty(), List.copyOf(journals), controllers, reasons);
     }
 
-    /** For a journal that would keep enough copies in sync. An idle one keeps those that could commit nothing, too. */
+    /** For a journal that the stop leaves enough copies in sync, or takes none from. An idle one keeps those that could commit nothing, too. */
     private static Optional<String> whyNoWrites(int node, JournalRow row, Survey survey) {
-        List<Integer> left = without(node, copies(row, survey));
+        Links links = Links.ofNodes(survey);
+        if (!row.replicas().contains(node)) {
+            List<Integer> working = survey.inSync(row).stream()
+                    .filter(id -> !survey.diskHangs(id))
+                    .toList();
+            return links.join(JournalRow.MIN_COPIES, working) ? whyFenced(node, working, survey) : Optional.empty();
+        }
+        List<Integer> kept = without(node, copies(row, survey));
+        List<Integer> left = kept.stream().filter(id -> !survey.diskHangs(id)).toList();
+        if (left.size() < JournalRow.MIN_COPIES) {
+            return survey.hungDisksAmong(kept);
+        }
         List<Integer> full = left.stream().filter(survey::isFull).toList();
         long withRoomNow =
                 survey.inSync(row).stream().filter(id -> !survey.isFull(id)).count();
@@ -80,11 +90,15 @@ public record StopCheck(
         if (withRoomNow >= JournalRow.MIN_COPIES && left.size() - full.size() < JournalRow.MIN_COPIES) {
             return Optional.of("no disk space on " + Phrases.of("node", full));
         }
-        Links links = Links.ofNodes(survey);
         if (!links.join(JournalRow.MIN_COPIES, left)) {
             return links.faultsAmong(left).stream().findFirst();
         }
-        // Any of the voters may be the next controller, and it fences a node that it can't reach.
+        return whyFenced(node, left, survey);
+    }
+
+    /** Any of the voters may be the next controller, and it fences a node that it can't reach, whatever that holds. */
+    private static Optional<String> whyFenced(int node, List<Integer> left, Survey survey) {
+        Links links = Links.ofNodes(survey);
         List<Integer> heirs = Objects.equals(survey.controller(), node)
                 ? without(node, survey.voters()).stream()
                         .filter(survey::isAtWork)
@@ -117,7 +131,7 @@ public record StopCheck(
     private static List<Integer> controllersInTheWay(int node, Survey survey) {
         Integer leader = survey.controller();
         List<Integer> left = survey.voters().stream()
-                .filter(id -> id != node)
+                .filter(id -> id != node && !survey.diskHangs(id))
                 .filter(id -> leader == null || leader.equals(id) || survey.hearEachOther(leader, id))
                 .toList();
         Links links = Links.ofVoters(survey);

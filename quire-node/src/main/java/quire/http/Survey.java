@@ -54,7 +54,7 @@ record Survey(
     /**
      * Blocks while it asks the controller, and all the nodes at once.
      *
-     * @param triesLinks whether the running nodes are to try their links, if there is a controller to say which those are
+     * @param triesLinks whether the running nodes are to try their links and disks, if there is a controller to say which those are
      */
     static Survey take(NodeView self, boolean triesLinks) {
         boolean hasController = self.broker().sync().join();
@@ -146,6 +146,17 @@ record Survey(
 
     boolean isFull(int id) {
         return reports.get(id) instanceof NodeReport report && report.engine().space() == Store.Space.FULL;
+    }
+
+    boolean diskHangs(int id) {
+        return reports.get(id) instanceof NodeReport report && report.diskHangs();
+    }
+
+    Optional<String> hungDisksAmong(List<Integer> nodes) {
+        List<Integer> hung = nodes.stream().filter(this::diskHangs).toList();
+        return hung.isEmpty()
+                ? Optional.empty()
+                : Optional.of("a trial flush failed or took too long on " + Phrases.of("node", hung));
     }
 
     /** Those that may vote. That says only that they have caught up once, not that anybody hears them now. */

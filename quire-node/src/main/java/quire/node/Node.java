@@ -3,6 +3,7 @@ package quire.node;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -64,6 +65,7 @@ public final class Node implements NodeView {
     private final StallWatch stallWatch = new StallWatch(this::progress);
     private final UsageKeeper usage;
     private final UsageCopies usageCopies;
+    private final DiskTrial diskTrial;
     private final HttpServer http;
 
     private Node(NodeConfig config) throws IOException {
@@ -87,6 +89,8 @@ public final class Node implements NodeView {
         this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
         this.usageCopies =
                 new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis, usage::beginShare);
+        Path store = config.data().resolve("store");
+        this.diskTrial = DiskTrial.of(voter == null ? List.of(store) : List.of(store, config.voterFolder()));
         this.http = new HttpServer(
                 config.bindHost(),
                 config.address().httpPort(),
@@ -224,6 +228,11 @@ public final class Node implements NodeView {
     @Override
     public Set<Integer> reachedNodes() {
         return host.reachedNodes();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> tryDisk() {
+        return diskTrial.passes();
     }
 
     @Override

@@ -124,6 +124,26 @@ final class Scene {
         return this;
     }
 
+    /** Nothing has been written to it since, so it stays in sync. */
+    Scene hangDisk(int id) {
+        reports.computeIfPresent(
+                id,
+                (_, was) -> new NodeReport(
+                        id,
+                        0,
+                        List.of(),
+                        List.of(),
+                        was.engine(),
+                        was.quorum(),
+                        was.storage(),
+                        0,
+                        false,
+                        0,
+                        was.reaches(),
+                        true));
+        return this;
+    }
+
     Scene fill(int id) {
         return amend(id, Store.Space.FULL, NO_MOVES);
     }

@@ -82,7 +82,38 @@ class StopCheckTest {
     }
 
     @Test
-    void norAreTwoOfWhichOneIsFullUnlessWritesHaveStoppedAnyway() {
+    void thatGoesForJournalsOfWhichTheLeadingControllerHasNoCopy() {
+        Survey survey = scene.cut(3, 5).cut(3, 6).survey();
+
+        assertThat(StopCheck.of(1, survey, true).reasons())
+                .containsExactly(
+                        "journal 1 might take no writes: controller 3 may take over, and doesn't reach its copies");
+        assertThat(StopCheck.of(2, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(1, scene.fence(5).fence(6).survey(), true).safe())
+                .isTrue();
+    }
+
+    @Test
+    void aNodeWhoseDiskHangsIsNoCopy() {
+        Survey survey = scene.hangDisk(5).survey();
+
+        assertThat(StopCheck.of(4, survey, true).reasons())
+                .containsExactly("journal 1 might take no writes: a trial flush failed or took too long on node 5");
+        assertThat(StopCheck.of(5, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(1, survey, true).safe()).isTrue();
+        assertThat(scene.diagnose().problems()).containsExactly("a trial flush failed or took too long on node 5");
+    }
+
+    @Test
+    void norIsItAVoter() {
+        Survey survey = scene.hangDisk(3).survey();
+
+        assertThat(StopCheck.of(2, survey, true).controllers()).containsExactly(3);
+        assertThat(StopCheck.of(3, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void twoCopiesAreNotEnoughIfOneIsFullUnlessWritesHaveStoppedAnyway() {
         assertThat(StopCheck.of(4, scene.fill(5).survey(), true).reasons())
                 .containsExactly("journal 1 might take no writes: no disk space on node 5");
         assertThat(StopCheck.of(5, scene.survey(), true).safe()).isTrue();

@@ -1,0 +1,36 @@
+package quire.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskTrialTest {
+    @Test
+    void aDiskThatHangsFailsEveryTrialAndHoldsOneThread() {
+        var flushed = new CompletableFuture<Boolean>();
+        var flushes = new AtomicInteger();
+        var trial = new DiskTrial(() -> flushes.incrementAndGet() > 0 && flushed.join(), Duration.ofMillis(20));
+
+        for (int asked = 0; asked < 3; asked++) {
+            assertThat(trial.passes().join()).isFalse();
+        }
+
+        assertThat(flushes.get()).isLessThanOrEqualTo(1);
+        flushed.complete(true);
+    }
+
+    @Test
+    void aTrialLeavesNothingBehindAndFailsOnAnError(@TempDir Path folder) {
+        assertThat(new DiskTrial(() -> DiskTrial.touch(folder), Duration.ofMinutes(1))
+                        .passes()
+                        .join())
+                .isTrue();
+        assertThat(folder).isEmptyDirectory();
+        assertThat(DiskTrial.touch(folder.resolve("gone"))).isFalse();
+    }
+}
