@@ -268,3 +268,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [batches-that-come-after-the-sweep](batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
 - [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
 - [a-producer-that-returns-to-many-partitions](a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
+- [followers-that-answer-but-get-nothing](followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through

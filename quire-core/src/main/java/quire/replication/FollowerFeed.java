@@ -42,6 +42,9 @@ final class FollowerFeed {
     private int backlogWindowBytes = MAX_APPEND_BYTES;
 
     private long nextPosition = UNKNOWN;
+    /** The first entry that went missing on its way, until it is flushed. */
+    private long gapStart = UNKNOWN;
+
     private long sentRound;
     private long knownCommittedEnd;
     private int ticksSinceExchange;
@@ -58,7 +61,11 @@ final class FollowerFeed {
 
     void onShape(LogShape shape) {
         progress.silentTicks = 0;
-        restartAt(agreedEnd(shape));
+        long agreed = agreedEnd(shape);
+        if (gapStart == UNKNOWN && isStreaming() && agreed < nextPosition) {
+            gapStart = agreed;
+        }
+        restartAt(agreed);
     }
 
     /** Two entries with the same position and epoch are the same entry, and so is all before them. */
@@ -130,6 +137,10 @@ final class FollowerFeed {
 
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */
     void tick(long round) {
+        if (progress.flushedEnd > gapStart || !isStreaming()) {
+            gapStart = UNKNOWN;
+        }
+        progress.gapTicks = gapStart == UNKNOWN ? 0 : progress.gapTicks + 1;
         boolean upToDate = hasSentEverything()
                 && progress.flushedEnd == log.end()
                 && knownCommittedEnd >= log.committedEnd()

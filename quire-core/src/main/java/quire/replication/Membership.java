@@ -19,6 +19,7 @@ final class Membership {
     private static final int MAX_LAG_TICKS = Ticks.ofMillis(1200);
 
     private static final int MAX_SILENT_TICKS = Ticks.ofMillis(2000);
+    private static final int MAX_GAP_TICKS = Ticks.ofMillis(3000);
     private static final int LATELY_TICKS = Ticks.ofMillis(3000);
     private static final int REPEAT_TICKS = 5;
 
@@ -115,15 +116,19 @@ final class Membership {
     }
 
     private static boolean isFit(Progress progress) {
-        return !isLagging(progress) && !progress.isDiskFull() && progress.silentTicks <= MAX_SILENT_TICKS;
+        return !isLagging(progress) && !progress.isDiskFull() && !isOutOfReach(progress);
+    }
+
+    /** A path that loses large packets lets a question through on each new connection, but never the entries. */
+    private static boolean isOutOfReach(Progress follower) {
+        return follower.silentTicks > MAX_SILENT_TICKS || follower.gapTicks > MAX_GAP_TICKS;
     }
 
     /** When it can reach nobody, or is the only one in trouble, it must go rather than evict a healthy pair. */
     private boolean isUnfitToLead(List<Progress> agreed) {
         List<Progress> followers =
                 agreed.stream().filter(progress -> progress != own).toList();
-        boolean cutOff = !followers.isEmpty()
-                && followers.stream().allMatch(follower -> follower.silentTicks > MAX_SILENT_TICKS);
+        boolean cutOff = !followers.isEmpty() && followers.stream().allMatch(Membership::isOutOfReach);
         long healthy = followers.stream()
                 .filter(follower -> !follower.isDiskFull() && !isLagging(follower))
                 .count();

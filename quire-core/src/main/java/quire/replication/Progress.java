@@ -13,6 +13,9 @@ final class Progress {
     /** Ticks for which it has owed an answer and given none. */
     int silentTicks;
 
+    /** Ticks since it said that entries had failed to reach it, for as long as it has flushed none of them. */
+    int gapTicks;
+
     /** Until when it counts as having lately been silent for long. */
     long latelySilentUntilTick;
 

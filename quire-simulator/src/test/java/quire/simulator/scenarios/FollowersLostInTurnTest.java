@@ -25,6 +25,20 @@ class FollowersLostInTurnTest extends OneJournalStory {
         orders.produce("three").awaitAcknowledged();
     }
 
+    @Test
+    void soDoesOneWhoseFollowersAnswerItsQuestionsButNeverGetItsEntries() {
+        orders.produce("one").awaitAcknowledged();
+        cluster.network()
+                .hold(sent -> sent.from() == a.id()
+                        && sent.message() instanceof ReplicationMessage.Append append
+                        && !append.entries().isEmpty());
+        orders.produce("two");
+
+        cluster.runUntil(() -> orders.isServed() && orders.leader() != a, ofMillis(6000));
+
+        orders.produce("three").awaitAcknowledged();
+    }
+
     private Hold silence(SimulatedNode follower) {
         return cluster.network()
                 .hold(sent -> sent.from() == a.id()
