@@ -43,3 +43,43 @@ quire bench --partitions 510 --hot-partitions 5 --quiet-share 0.5 --rate 2000 --
 The host withheld an eighth of the CPU in the first run of `f9adc1f2`. The clear costs are ten times the metadata, and about one and a half cores in the other two runs.
 
 Not measured: groups' heartbeats, which now wait for the followers.
+
+## Once every fetch confirms its leader
+
+On another idle 32-core machine, `00668c1` and `5f85314c` took turns, three times each. All twelve searches ended, and every message was verified.
+A rate is held for 30 s here, not 60, so these rates don't compare with the first table's.
+
+```
+bin/compare --nodes 30 --runs 1 --case quire:PARTITIONS -- --start-rate 50000 --warmup 25 --probe 5 --duration 30 --patience 20
+```
+
+| build | partitions | sustained msgs/s, in order | broker cores | quiet p99 to the read, ms |
+|---|---|---|---|---|
+| `00668c1` | 1,000 | 95,761; 176,785; 204,982 | 17.3; 18.7; 19.1 | 31; 23; 23 |
+| `00668c1` | 150,000 | 223,535; 200,000; 162,224 | 19.3; 19.5; 19.0 | 40; 22; 19 |
+| `5f85314c` | 1,000 | 199,584; 204,982; 227,758 | 20.5; 20.8; 20.7 | 27; 22; 36 |
+| `5f85314c` | 150,000 | 162,224; 176,785; 175,260 | 20.7; 20.1; 20.7 | 21; 49; 31 |
+
+With the fixes, 150,000 partitions sustained 19%, 14% and 23% less than 1,000 did: within the 25% that is promised, but once only just.
+The clear cost is about one and a half cores, or 9%: 20.8 against 19.1 where both builds held 204,982, and 20.7 against 19.0 where both held 162,224.
+That is for all the fixes, not the confirmation alone. At 150,000 the new median is 12% below the old, and at 1,000 it is 16% above. Both lie within the old build's range, so neither is shown.
+The searches are coarse: all but the first overshot to 400,000, and most then stepped down after a failed hold. The host withheld a twelfth of the CPU in the old build's first run.
+
+The same builds took turns beside five attacks, three times each. The other twenty cases weren't run.
+
+```
+bin/neighbours --seconds 5 none topic-churn unread-replies many-partitions abandoned-searches generated
+```
+
+| the worst p99 of `write`, `fresh`, `old` and `commit`, ms (limit 100) | `00668c1` | `5f85314c` |
+|---|---|---|
+| `none` | 17, 8, 10 | 10, 8, 9 |
+| `topic-churn` | 43, 31, 17 | 44, 58, 26 |
+| `unread-replies` | 61, 13, 13 | 16, 15, 16 |
+| `many-partitions` | 24, 19, 17 | 15, 34, 40 |
+| `abandoned-searches` | **203**, 11, 12 | 11, 12, 14 |
+| `generated` | 69, 40, 40 | 95, 40, 38 |
+
+`5f85314c` missed no limit, and its slowest p99 among the operations that may take 1 s was 229 ms, against 419. The old build missed twice, both in its first run of `abandoned-searches`:
+`old` was too slow, and the attack didn't take place in full. The host withheld a little CPU in each build's first run.
+Beside `topic-churn`, `old` rose from 11, 9 and 7 ms to 35, 53 and 18, as one would expect of a read that now waits for the followers.
