@@ -7,4 +7,8 @@ were never served, but were still in its files after the two minutes allowed, wi
 A truncation or a dropped replica passes that entry by too. So the store itself now asks for a sweep whenever it writes a batch of a topic that it knows to be deleted
 (`TopicEraser.onBatchWritten`). That costs a look-up in the catalog for each batch. `ErasureAtALaggardTest` shows it.
 
-The request reaches the disk at the storage thread's next turn. A node that crashes before then, and also never applies the entry, erases the batches only with the next deleted topic.
+At first the request reached the disk only at the storage thread's next turn, which removes the marker that says that all is erased. The fix's author saw that a node that
+was killed before then, and never applied the entry, made no sweep. It kept the batches until their file was next rewritten, which for a new segment is when it is sorted, half an hour later.
+So now the flusher removes the marker before it writes such a batch (`TopicEraser.beforeFlush`), and a sweep that another request has overtaken leaves none. That flush waits for one sync of the directory.
+
+`ErasureAtALaggardTest.evenIfItIsKilled…` shows it. The simulator's stores sort after ten seconds, which hid the bug, so the test's sort as late as real ones.

@@ -24,6 +24,7 @@ public final class LogFlusher {
     private volatile boolean isOutOfSpace;
     private long flushedAddress;
     private LongConsumer onFlushed = _ -> {};
+    private TaskRunner.DiskTask beforeFlush = () -> {};
 
     public LogFlusher(
             SegmentWriter output, DataFiles files, TaskRunner tasks, StoreCounters counters, long startAddress) {
@@ -38,6 +39,11 @@ public final class LogFlusher {
     /** @param listener is given each newly flushed address, on the engine thread */
     void whenFlushed(LongConsumer listener) {
         onFlushed = listener;
+    }
+
+    /** @param task is run on the flusher's thread, once it is settled which records the flush will write */
+    public void beforeEachFlush(TaskRunner.DiskTask task) {
+        beforeFlush = task;
     }
 
     void flushTo(long address) {
@@ -73,6 +79,7 @@ public final class LogFlusher {
         long startNanos = System.nanoTime();
         long before = flushedAddress;
         try {
+            beforeFlush.run();
             while (flushedAddress < target) {
                 DataFile file = Objects.requireNonNull(files.holding(flushedAddress));
                 long end = Math.min(target, file.end());

@@ -117,13 +117,16 @@ final class StoreAssembler {
         long lastDiskId = recovery.checkpoint().diskId();
         long diskId = lastDiskId != 0 && recovery.losses().isEmpty() ? lastDiskId : random.nextLong(1, Long.MAX_VALUE);
         long finishedRun = CleanStop.recall(recovery);
-        LogWriter log = log(random);
+        var flusher = new LogFlusher(
+                new SegmentWriter(disk, cache, spares, config), files, tasks, counters, cache.endAddress());
+        LogWriter log = log(flusher, random);
         var pair = new CheckpointFiles(disk, config, counters);
         SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, pair::stateBytes, disk);
         // The background thread has a generator of its own, since they need not be safe to share.
         Reclaimer reclaimer = reclaimer(log, gauge, new SplittableRandom(random.nextLong()));
         TopicEraser eraser = new TopicEraser(
                 disk, files, spares, retired, registry::isLive, log, contents, reclaimer, recovery.listing());
+        flusher.beforeEachFlush(eraser::beforeFlush);
         var givenUp = new GivenUpFiles(
                 disk, gauge, config.stepBytes(), recovery.listing().keySet());
         Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser, givenUp);
@@ -173,9 +176,7 @@ final class StoreAssembler {
         }
     }
 
-    private LogWriter log(RandomGenerator random) {
-        var flusher = new LogFlusher(
-                new SegmentWriter(disk, cache, spares, config), files, tasks, counters, cache.endAddress());
+    private LogWriter log(LogFlusher flusher, RandomGenerator random) {
         long markedAddress = recovery.needsCheckpoint()
                 ? recovery.freshAddress()
                 : recovery.checkpoint().logAddress();

@@ -75,8 +75,15 @@ public final class TopicEraser {
     private volatile @Nullable Request latest;
     private @Nullable Request swept;
     private @Nullable Sweep sweep;
-    private @Nullable String marker;
     private long startAtMillis = Long.MIN_VALUE;
+
+    /** Guarded by this, since the flusher may remove it too. */
+    private @Nullable String marker;
+
+    /** The last request that a late batch made, and the last of those that the flusher has seen. */
+    private volatile @Nullable Request late;
+
+    private @Nullable Request lateUnmarked;
 
     public TopicEraser(
             Disk disk,
@@ -120,6 +127,16 @@ public final class TopicEraser {
     public void onBatchWritten(long partitionId) {
         if (knownDeleted.test(partitionId)) {
             latest = new Request(deletionsSeen, knownDeleted);
+            late = latest;
+        }
+    }
+
+    /** For the flusher. A late batch must not reach a disk that says that all is erased, or a restart would leave it there. */
+    public void beforeFlush() throws IOException {
+        Request asked = late;
+        if (asked != lateUnmarked) {
+            unmark();
+            lateUnmarked = asked;
         }
     }
 
@@ -201,7 +218,7 @@ public final class TopicEraser {
         }
     }
 
-    private void unmark() throws IOException {
+    private synchronized void unmark() throws IOException {
         if (marker != null) {
             disk.delete(marker);
             disk.syncDirectory();
@@ -209,8 +226,8 @@ public final class TopicEraser {
         }
     }
 
-    private void markIfDone(Request done) throws IOException {
-        if (marker == null && !reclaimer.hasCondemned() && retired.bytesOnDisk() == 0) {
+    private synchronized void markIfDone(Request done) throws IOException {
+        if (marker == null && done == latest && !reclaimer.hasCondemned() && retired.bytesOnDisk() == 0) {
             disk.syncDirectory();
             disk.create(PREFIX + done.deletions());
             marker = PREFIX + done.deletions();

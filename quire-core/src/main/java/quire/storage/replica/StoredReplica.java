@@ -121,8 +121,8 @@ public final class StoredReplica implements Replica {
         IndexEntry located = null;
         if (entry.payload() instanceof Payload.Batch batch) {
             located = tail.locate(batch, entry.timeMillis(), address);
-            log.appendBatch(located, entry, committedEnd(), batch.bytes());
             onBatchWritten.accept(batch.partitionId());
+            log.appendBatch(located, entry, committedEnd(), batch.bytes());
         } else {
             ByteWriter body = startBody().struct(entry, Entry::write);
             log.append(Kind.CONTROL, contents.key(), body.toArray());
@@ -163,9 +163,9 @@ public final class StoredReplica implements Replica {
                     batch.bytesBefore(),
                     log.nextAddress(),
                     origin);
+            onBatchWritten.accept(batch.partitionId());
             log.appendCopy(located, batch.bytes());
             contents.addCopy(located);
-            onBatchWritten.accept(batch.partitionId());
         }
     }
 

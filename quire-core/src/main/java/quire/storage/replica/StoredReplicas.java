@@ -39,7 +39,7 @@ public final class StoredReplicas {
     private final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
     private long deathsOfDropped;
 
-    /** @param onBatchWritten given the id of its partition */
+    /** @param onBatchWritten given the id of its partition, before the log has the batch */
     public StoredReplicas(
             LogWriter log,
             LogCache cache,
