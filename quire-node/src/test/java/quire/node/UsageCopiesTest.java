@@ -230,6 +230,41 @@ class UsageCopiesTest {
         assertThat(billed("shop")).isEqualTo(47);
     }
 
+    /** Its next run takes the 47 for an old state of the share that the others have at 100. */
+    @Test
+    @ExpectedToFail(value = "counts are saved before their share is settled", withExceptions = AssertionError.class)
+    void aNodeOnAnOldDiskThatIsKilledInItsFirstSecondsLosesNothingThatItSaved() throws IOException {
+        node(1).count("shop", 100);
+        settle();
+        kill(1);
+        var brief = new Run(1, 1);
+        brief.accounts.restore(List.of(new Totals("shop", 1, 0, 0, 40)));
+        new UsageKeeper(brief.data, brief.count("shop", 7).accounts, cluster::clusterId).close();
+
+        var next = new Run(1, 1);
+        new UsageKeeper(next.data, next.accounts, cluster::clusterId).close();
+        start(next);
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(107);
+    }
+
+    @Test
+    @ExpectedToFail(value = "closing the old share takes new files", withExceptions = AssertionError.class)
+    void aNodeThatStartsOnAFullDiskWhileAnotherIsAwayHasItsCountsCopied() throws IOException {
+        kill(5);
+        // Like files that there is no room for, these read as missing and can't be written.
+        for (String name : List.of("usage-1-1.0", "usage-1-1.1")) {
+            Files.createSymbolicLink(node(1).data.resolve(name), root.resolve("no-room/" + name));
+        }
+        restartOnAnOldDisk(40, 7);
+        settle();
+
+        kill(1);
+
+        assertThat(billed("shop")).isEqualTo(47);
+    }
+
     @Test
     void nothingIsCountedTwiceAcrossRestartsOnTheSameDisk() throws IOException {
         for (int run = 0; run < 3; run++) {
