@@ -7,6 +7,6 @@
 **Fix.** The settings are validated, then the partitions added, then the settings applied. Validating the growth instead would not do, since the controller has the last word on it.
 If the last step fails, as in an outage, the command says that the partitions were added and that the settings are in doubt.
 
-**Test.** `TopicCommandsTest.aRefusedAlterationChangesNothing`.
+**Test.** `TopicCommandsTest.aRefusedAlterationChangesNothing`, and `TopicAlterTest` for a failure of the last step.
 
 **Cost.** One more request when both are given.

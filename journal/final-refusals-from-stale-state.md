@@ -10,7 +10,7 @@ A refusal that clients take as final now needs proof of all that it rests on, an
 |---|---|---|
 | A suspension or `stored-bytes` | The catalog, and that the batch isn't stored already | A controller's sync, then the followers' confirmation. The batch is then judged again. |
 | `stored-bytes` | Other journals' replicas too, here or elsewhere | A count is fresh only while no leader or in-sync set has changed since it began. Its age alone is in ticks, which stop in a pause. |
-| An old producer epoch | The journal, perhaps its uncommitted end | The followers' confirmation. No wrong answer was seen here, and it has no test of its own. |
+| An old producer epoch | The journal, perhaps its uncommitted end | The followers' confirmation. A cut-off leader otherwise fences a producer by an epoch that was never committed. |
 | A quota on groups | The catalog. The coordinator was confirmed already. | A sync that brings no change to any tenant |
 
 Confirming the leader alone would not do: a true leader's catalog can be seconds behind a raised quota. A batch that turns out to fit is

@@ -16,7 +16,11 @@ public final class Attempt {
     private static final int TEXT_AT = Batches.HEADER_BYTES + Integer.BYTES;
 
     /** What a producer wants appended. Its retries all have the same content. */
-    public record Content(String text, int records, long producerId, int sequence) {
+    public record Content(String text, int records, long producerId, int sequence, int producerEpoch) {
+        public Content(String text, int records, long producerId, int sequence) {
+            this(text, records, producerId, sequence, 0);
+        }
+
         public static Content plain(String text) {
             return new Content(text, 1, -1, -1);
         }
@@ -65,6 +69,7 @@ public final class Attempt {
                 .putInt(23, content.records() - 1)
                 .putLong(35, stampedAt / World.MILLI)
                 .putLong(43, content.producerId())
+                .putShort(51, (short) content.producerEpoch())
                 .putInt(53, content.sequence())
                 .putInt(57, content.records())
                 .putInt(Batches.HEADER_BYTES, number)

@@ -213,6 +213,21 @@ class ProducerArchiveTest {
         assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
     }
 
+    @Test
+    void aSilentProducersRowIsNotArchivedUntilTheDisksHaveRoom() {
+        orders.produce(batch(0)).awaitAcknowledged();
+        cluster.runFor(ofHours(23).plusMinutes(58));
+        cluster.nodes().forEach(node -> node.fillDisk(1000));
+
+        cluster.runFor(ofHours(1).plusMinutes(4));
+        assertThat(cluster.nodes()).allMatch(node -> node.archivedBytes(orders, orders.journal()) == 0);
+
+        cluster.nodes().forEach(SimulatedNode::freeDisk);
+        cluster.runFor(ofSeconds(30));
+        assertThat(cluster.nodes()).allMatch(node -> node.archivedBytes(orders, orders.journal()) > 0);
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
+    }
+
     private void writeAndLeaveNoTrace(int batches) {
         IntStream.range(0, batches)
                 .forEach(sequence -> orders.produce(batch(sequence)).awaitAcknowledged());

@@ -60,6 +60,27 @@ class StaleRefusalTest {
     }
 
     @Test
+    void norDoesItFenceAProducerByAnEpochThatWasNeverCommitted() {
+        orders.produce(Attempt.Content.idempotent("ordered", 7, 0)).awaitAcknowledged();
+        cluster.isolate(leader);
+        orders.produceVia(leader, new Attempt.Content("never committed", 1, 7, 0, 1));
+        var batch = Attempt.Content.idempotent("paid", 7, 1);
+
+        assertThat(orders.produceVia(leader, batch).awaitOutcome()).isIn(RETRIABLE);
+
+        orders.awaitLeaderOtherThan(leader);
+        orders.produce(batch).awaitAcknowledged();
+    }
+
+    @Test
+    void aConfirmedLeaderDoesRefuseAnOldEpoch() {
+        orders.produce(new Attempt.Content("ordered", 1, 7, 0, 1)).awaitAcknowledged();
+
+        assertThat(orders.produce(Attempt.Content.idempotent("paid", 7, 0)).awaitOutcome())
+                .isEqualTo(Outcome.STALE_PRODUCER_EPOCH);
+    }
+
+    @Test
     void aLeaderThatHasNotHeardOfTheEndOfASuspensionDoesNotEnforceIt() {
         confirm(new TenantCommand.SetSuspended("acme", true));
 
