@@ -7,9 +7,12 @@ Found by a tester of the operator's tools. A lost node's replacement had a new i
 one, or the local cluster's wait for a node. No test gave an address to another id.
 
 **Fix.** A request that is meant for one node names it in a header. Any other refuses before it acts, and the caller takes that as no
-answer. Checking an id in each reply would have left out the orders, and every reply that has none. A node of another cluster with the same id
-isn't told apart.
+answer. Checking an id in each reply would have left out the orders, and every reply that has none.
 
-**Test.** `UsageTest.aNewNodeAtALostOnesAddressDoesNotAnswerForIt`.
+That left a node of another cluster with the same id, as the fix's author noted: its usage was taken for the lost node's, and the command exited 0. So the request now names the cluster too, as
+the caller's own metadata or the last `/api/cluster` gave it. If either side knows no cluster, only the id is compared: a node on an empty disk must be able to say what it waits for, and the local
+cluster's wait for a node has only its own ports to go by.
+
+**Test.** `UsageTest.aNewNodeAtALostOnesAddressDoesNotAnswerForIt` and `.norDoesAnotherClustersNodeWithItsId`.
 
 It costs nothing.

@@ -24,6 +24,9 @@ final class ClusterApi {
     @Mixin
     Bootstrap bootstrap;
 
+    /** Of the last report, which is where the ids and addresses of single nodes come from. */
+    private long clusterId;
+
     interface Call<T> {
         T on(ApiClient node) throws IOException;
     }
@@ -38,7 +41,9 @@ final class ClusterApi {
 
     /** May be out of date, if none of the bootstrap nodes reaches a controller. */
     ClusterReport cluster() {
-        return call(ApiClient::cluster);
+        ClusterReport report = call(ApiClient::cluster);
+        clusterId = report.clusterId();
+        return report;
     }
 
     /**
@@ -63,7 +68,7 @@ final class ClusterApi {
     private Optional<ClusterReport> accountOf(ClusterReport.Node node, Duration patience) {
         try {
             Address address = Bootstrap.parse(node.address());
-            var _ = new ApiClient(node.id(), address, patience, bootstrap.access()).notReady();
+            var _ = new ApiClient(clusterId, node.id(), address, patience, bootstrap.access()).notReady();
             return Optional.of(of(node.id(), node.address()).cluster());
         } catch (IOException | ApiException _) {
             return Optional.empty();
@@ -139,7 +144,7 @@ final class ClusterApi {
     }
 
     ApiClient of(int id, String address) {
-        return new ApiClient(id, Bootstrap.parse(address), TIMEOUT, bootstrap.access());
+        return new ApiClient(clusterId, id, Bootstrap.parse(address), TIMEOUT, bootstrap.access());
     }
 
     <T> T call(Call<T> call) {

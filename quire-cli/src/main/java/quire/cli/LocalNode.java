@@ -92,7 +92,7 @@ public final class LocalNode {
 
     Optional<String> whyNotReady() {
         try {
-            return new ApiClient(id, layout.address(id), PATIENCE, new LocalSecurity(layout).access())
+            return new ApiClient(0, id, layout.address(id), PATIENCE, new LocalSecurity(layout).access())
                     .notReady().stream().findFirst();
         } catch (IOException e) {
             return Optional.of("it doesn't answer on port " + layout.address(id).httpPort());

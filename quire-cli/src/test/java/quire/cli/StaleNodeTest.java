@@ -177,6 +177,6 @@ class StaleNodeTest {
     }
 
     private static ClusterReport report(boolean current, ClusterReport.Node... nodes) {
-        return new ClusterReport(Health.DEGRADED, List.of(), 1, current, 2, null, null, List.of(nodes), List.of());
+        return new ClusterReport(Health.DEGRADED, List.of(), 5, 1, current, 2, null, null, List.of(nodes), List.of());
     }
 }

@@ -22,20 +22,28 @@ public final class ApiClient {
     /** Names the node that a request is meant for. Any other refuses it. */
     static final String MEANT_FOR = "Quire-Node";
 
+    /** Names that node's cluster, since every cluster uses the same ids. */
+    static final String OF_CLUSTER = "Quire-Cluster";
+
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
     private final Address node;
+    private final long clusterId;
     private final @Nullable Integer id;
     private final Access access;
     private final int timeoutMillis;
 
     /** @param node the client port of whichever node is there, for questions that any may answer */
     public ApiClient(Address node, Duration timeout, Access access) {
-        this(null, node, timeout, access);
+        this(0, null, node, timeout, access);
     }
 
-    /** @param id a new node may have a lost one's address, and then this one counts as not answering */
-    public ApiClient(@Nullable Integer id, Address node, Duration timeout, Access access) {
+    /**
+     * @param clusterId 0 if the caller doesn't know it
+     * @param id a new node may have a lost one's address, and then this one counts as not answering
+     */
+    public ApiClient(long clusterId, @Nullable Integer id, Address node, Duration timeout, Access access) {
+        this.clusterId = clusterId;
         this.id = id;
         this.access = access;
         this.node = node;
@@ -125,6 +133,9 @@ public final class ApiClient {
             connection.setRequestProperty("Content-Type", Json.TYPE);
             if (id != null) {
                 connection.setRequestProperty(MEANT_FOR, id.toString());
+            }
+            if (clusterId != 0) {
+                connection.setRequestProperty(OF_CLUSTER, Long.toString(clusterId));
             }
             access.apply(connection);
             if (body.length > 0) {

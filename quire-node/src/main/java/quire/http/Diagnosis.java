@@ -66,6 +66,7 @@ final class Diagnosis {
         return new ClusterReport(
                 !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
                 Stream.concat(grave.stream(), lesser.stream()).toList(),
+                survey.clusterId(),
                 askedNode,
                 survey.current(),
                 controller,

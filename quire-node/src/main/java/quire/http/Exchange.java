@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.broker.Broker;
 
 /** One connection, which carries one request. They are too few for keeping connections to be worth its rules. */
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -27,12 +29,12 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private static final int SECONDS_TO_FINISH = 60;
 
-    private final String nodeId;
+    private final Broker broker;
     private final Routes routes;
     private final Doorkeeper doorkeeper;
 
-    Exchange(int nodeId, Routes routes, Doorkeeper doorkeeper) {
-        this.nodeId = Integer.toString(nodeId);
+    Exchange(Broker broker, Routes routes, Doorkeeper doorkeeper) {
+        this.broker = broker;
         this.routes = routes;
         this.doorkeeper = doorkeeper;
     }
@@ -79,7 +81,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
             String path = uri.path();
             Map<String, List<String>> parameters = uri.parameters();
             byte[] body = ByteBufUtil.getBytes(request.content());
-            boolean isForUs = request.headers().get(ApiClient.MEANT_FOR, nodeId).equals(nodeId);
+            boolean isForUs = isForUs(request.headers());
             return doorkeeper.check(context.channel(), path, request.headers()).thenCompose(pass -> {
                 if (!isForUs) {
                     throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
@@ -123,5 +125,16 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
             message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quire operators\"");
         }
         context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** A node that knows no cluster yet may be the caller's own on an empty disk, and must be able to say what it waits for. */
+    private boolean isForUs(HttpHeaders headers) {
+        long clusterId = broker.cluster().clusterId();
+        return allows(headers, ApiClient.MEANT_FOR, broker.nodeId())
+                && (clusterId == 0 || allows(headers, ApiClient.OF_CLUSTER, clusterId));
+    }
+
+    private static boolean allows(HttpHeaders headers, String name, long own) {
+        return !headers.contains(name) || headers.get(name).equals(Long.toString(own));
     }
 }

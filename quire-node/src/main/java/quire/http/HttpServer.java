@@ -40,7 +40,6 @@ public final class HttpServer implements AutoCloseable {
      */
     public HttpServer(String bindHost, int number, Collection<String> names, Set<InetAddress> frontDoors, NodeView node)
             throws IOException {
-        int id = node.broker().nodeId();
         var routes = new Routes(node);
         var doorkeeper = new Doorkeeper(node, new HostCheck(names, node.tls()), frontDoors, this::recognise);
         try {
@@ -51,7 +50,9 @@ public final class HttpServer implements AutoCloseable {
                     loop,
                     channel -> channel.pipeline()
                             .addLast(new FirstRequestDecoder(), new HttpResponseEncoder())
-                            .addLast(new HttpObjectAggregator(MAX_BODY_BYTES), new Exchange(id, routes, doorkeeper)));
+                            .addLast(
+                                    new HttpObjectAggregator(MAX_BODY_BYTES),
+                                    new Exchange(node.broker(), routes, doorkeeper)));
         } catch (IOException e) {
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             throw new IOException("can't listen for HTTP on " + bindHost + ":" + number + ": " + e.getMessage(), e);

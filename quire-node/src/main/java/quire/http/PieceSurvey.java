@@ -62,7 +62,12 @@ record PieceSurvey(NodeView node) {
             if (leader.id() == node.broker().nodeId()) {
                 return ofThisNode(topic.number()).partitions();
             }
-            return new ApiClient(leader.id(), leader.address(), PATIENCE, Access.ofNode(node.tls()))
+            return new ApiClient(
+                            node.broker().cluster().clusterId(),
+                            leader.id(),
+                            leader.address(),
+                            PATIENCE,
+                            Access.ofNode(node.tls()))
                     .piecesServed(topic.number())
                     .partitions();
         } catch (IOException | ApiException _) {

@@ -33,6 +33,7 @@ import quire.storage.Store;
  * @param current whether a controller confirmed the topology after the reports had come
  */
 record Survey(
+        long clusterId,
         Topology topology,
         List<Integer> controllers,
         SortedMap<Integer, Address> addresses,
@@ -48,7 +49,7 @@ record Survey(
             List<Integer> controllers,
             SortedMap<Integer, Address> addresses,
             Map<Integer, NodeReport> reports) {
-        this(topology, controllers, addresses, reports, Set.of(), true);
+        this(0, topology, controllers, addresses, reports, Set.of(), true);
     }
 
     /**
@@ -64,6 +65,7 @@ record Survey(
         ClusterState cluster = self.broker().cluster();
         Topology topology = cluster.topology();
         return new Survey(
+                cluster.clusterId(),
                 topology,
                 List.copyOf(self.controllers().keySet()),
                 addresses(self, topology),
@@ -82,13 +84,14 @@ record Survey(
         Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
         int ownId = self.broker().nodeId();
+        long clusterId = self.broker().cluster().clusterId();
         try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
             addresses(self, topology).forEach((id, address) -> {
                 NodeInfo known = topology.node(id);
                 boolean isFenced = known != null && !known.isRunning();
                 Duration patience = isFenced ? PATIENCE_WITH_THE_FENCED : PATIENCE;
                 if (id != ownId) {
-                    var node = new ApiClient(id, address, patience, Access.ofNode(self.tls()));
+                    var node = new ApiClient(clusterId, id, address, patience, Access.ofNode(self.tls()));
                     askers.execute(() -> ask(id, node, triesLinks && !isFenced, reports));
                 }
             });

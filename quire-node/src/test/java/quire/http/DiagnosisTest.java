@@ -110,7 +110,8 @@ class DiagnosisTest {
     @Test
     void aNodeThatNoControllerAnswersDoesNotCallTheClusterHealthy() {
         Survey well = new Scene(3).journal(1, 2, 3).survey();
-        var stale = new Survey(well.topology(), well.controllers(), well.addresses(), well.reports(), Set.of(), false);
+        var stale =
+                new Survey(0, well.topology(), well.controllers(), well.addresses(), well.reports(), Set.of(), false);
 
         ClusterReport report = Diagnosis.of(stale, new Catalog(), 3);
 

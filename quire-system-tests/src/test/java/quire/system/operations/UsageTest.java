@@ -127,6 +127,25 @@ class UsageTest {
         assertThat(usage.exitCode()).isEqualTo(1);
     }
 
+    @Test
+    void norDoesAnotherClustersNodeWithItsId() {
+        NodeProcess lost = cluster.addNode();
+        lost.awaitReady();
+        lost.kill();
+        try (TestCluster other = TestCluster.ofNodes(3).set("journals", 1).start()) {
+            NodeProcess stranger = other.addNode();
+            stranger.kill();
+            stranger.moveTo(lost.port());
+            stranger.start();
+            stranger.awaitReady();
+
+            Result usage = cluster.quire("tenant", "usage", "shop");
+
+            assertThat(usage.err()).contains("Node 4 doesn't answer");
+            assertThat(usage.exitCode()).isEqualTo(1);
+        }
+    }
+
     private void write(int bytes) {
         cluster.quireWithInput("x".repeat(bytes), "produce", "shop.orders").checked();
     }
