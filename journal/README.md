@@ -269,3 +269,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
 - [a-producer-that-returns-to-many-partitions](a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [followers-that-answer-but-get-nothing](followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through
+- [a-follower-counts-what-was-trimmed](a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
+- [existing-topics-called-absent](existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good

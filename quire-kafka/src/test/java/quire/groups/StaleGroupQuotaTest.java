@@ -2,21 +2,29 @@ package quire.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
+import static quire.groups.GroupsFixture.OTHER_NODE;
 import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.eventually;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quire.kafka.InMemoryBroker;
+import quire.model.Change;
+import quire.model.JournalRow;
 import quire.model.Quota;
 
 /** A quota's refusal stops a consumer for good, so it must not come from a catalog that is out of date. */
 class StaleGroupQuotaTest {
+    private static final List<String> TOO_MANY_ABSENT =
+            IntStream.range(0, 257).mapToObj(index -> "acme.new" + index).toList();
+
     private final GroupsFixture groups = GroupsFixture.inUse();
 
     @BeforeEach
@@ -52,13 +60,58 @@ class StaleGroupQuotaTest {
         assertThat(join("two").join()).isEqualTo(Errors.NONE);
     }
 
+    @Test
+    void orIfTheNodeTurnsOutToStandInForAnother() {
+        JournalRow row = groups.broker.cluster().topology().journal(groups.journal());
+        var standIn =
+                new Change.PutJournal(row.withReplicas(List.of(OTHER_NODE, InMemoryBroker.NODE), JournalRow.NOBODY));
+
+        assertThat(joinBeforeHearingOf(() -> groups.broker.change(standIn), List.of(TOPIC)))
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(join("two").join()).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void orIfTopicsThatSeemedAbsentTurnOutToExist() {
+        limitMembersTo(2);
+
+        assertThat(joinBeforeHearingOf(() -> groups.broker.createTopic(TOO_MANY_ABSENT.getLast(), 1), TOO_MANY_ABSENT))
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(join("two", TOO_MANY_ABSENT).join()).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void otherChangesOfMetadataDoNotPutOffATrueRefusal() {
+        Runnable unrelated = () -> {
+            groups.broker.createTopic("acme.unrelated", 1);
+            groups.broker.addNode(9, 9099);
+        };
+        limitMembersTo(2);
+
+        assertThat(joinBeforeHearingOf(unrelated, TOO_MANY_ABSENT)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+
+    private Errors joinBeforeHearingOf(Runnable change, List<String> topics) {
+        var sync = new CompletableFuture<Boolean>();
+        groups.broker.synced = sync;
+        CompletableFuture<Errors> joined = join("two", topics);
+        eventually(() -> joined.isDone() || sync.getNumberOfDependents() > 0, Boolean::booleanValue);
+        change.run();
+        sync.complete(true);
+        return joined.join();
+    }
+
     private void limitMembersTo(long members) {
         groups.broker.putTenant("acme", GroupRequests.login("acme"), Map.of(Quota.GROUP_MEMBERS, members));
     }
 
     private CompletableFuture<Errors> join(String member) {
+        return join(member, List.of(TOPIC));
+    }
+
+    private CompletableFuture<Errors> join(String member, List<String> topics) {
         return groups.<ConsumerGroupHeartbeatResponseData>send(
-                        GroupRequests.joining(GROUP, member).setSubscribedTopicNames(List.of(TOPIC)), 1)
+                        GroupRequests.joining(GROUP, member).setSubscribedTopicNames(topics), 1)
                 .thenApply(answer -> Errors.forCode(answer.errorCode()));
     }
 }

@@ -2,6 +2,7 @@ package quire.broker.admission;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,18 +27,27 @@ public final class SpaceAdmission {
     private final QuietReserve reserve;
     private final Supplier<CompletableFuture<Boolean>> sync;
 
-    /** @param inSync gives a journal's committed state, or null unless this node is in its in-sync set */
+    /**
+     * @param inSync gives a journal's committed state, or null unless this node is in its in-sync set
+     * @param knowsOfEveryTrim whether such a state shows all the room that has been made. If not, the quota leaves that
+     *     journal to its leader to count.
+     */
     public SpaceAdmission(
             ClusterState cluster,
             IntFunction<@Nullable JournalState> inSync,
+            IntPredicate knowsOfEveryTrim,
             Network network,
             LongSupplier requestIds,
             Supplier<CompletableFuture<Boolean>> sync) {
-        TenantBytes local = new TenantBytes(cluster.catalog(), inSync);
+        TenantBytes local = new TenantBytes(
+                cluster.catalog(),
+                journal -> inSync.apply(journal) instanceof JournalState state && knowsOfEveryTrim.test(journal)
+                        ? state
+                        : null);
         this.tenants = cluster.catalog().tenants();
         this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
         this.quota = new StoredBytesQuota(cluster, local, census);
-        this.reserve = new QuietReserve(local);
+        this.reserve = new QuietReserve(new TenantBytes(cluster.catalog(), inSync));
         this.sync = sync;
     }
 

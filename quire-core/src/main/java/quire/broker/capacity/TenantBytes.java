@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.Catalog;
+import quire.model.JournalLog;
+import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.model.Route;
 import quire.model.Ticks;
@@ -25,6 +27,9 @@ public final class TenantBytes {
     /** Not worth counting the tenant's partitions for. */
     private static final long SMALL_ARCHIVE_BYTES = 1 << 20;
 
+    /** Beyond so many uncommitted entries, it is cheaper to ask the leader than to look through them. */
+    private static final int MOST_ENTRIES_TO_LOOK_AT = 32;
+
     /**
      * @param uncounted the rest of the tenant's partitions
      * @param restTicks how long to wait before counting again, so that a large tenant can't keep the engine busy
@@ -38,6 +43,22 @@ public final class TenantBytes {
     public TenantBytes(Catalog catalog, IntFunction<@Nullable JournalState> inSync) {
         this.catalog = catalog;
         this.inSync = inSync;
+    }
+
+    /**
+     * An in-sync follower holds every entry that was confirmed, but hears only later that it was, and never if the journal
+     * loses its quorum first.
+     */
+    public static boolean mayHoldUnappliedTrim(JournalLog log) {
+        if (log.end() - log.committedEnd() > MOST_ENTRIES_TO_LOOK_AT) {
+            return true;
+        }
+        for (long position = log.committedEnd(); position < log.end(); position++) {
+            if (!(log.entry(position).payload() instanceof Payload.Batch)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The whole of each partition whose open piece is here. That piece knows the sizes of the others. */

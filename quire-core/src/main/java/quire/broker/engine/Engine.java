@@ -22,6 +22,7 @@ import quire.broker.admission.InFlightWindow;
 import quire.broker.admission.ProducedBatch;
 import quire.broker.admission.SpaceAdmission;
 import quire.broker.admission.WritePathFactory;
+import quire.broker.capacity.TenantBytes;
 import quire.broker.catchup.CatchUpBudget;
 import quire.broker.history.HistoryReader;
 import quire.broker.history.LocalPieces;
@@ -133,8 +134,8 @@ public final class Engine implements Broker {
 
         quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
         hotWindow = InFlightWindow.forHotJournals(config.windowBytes());
-        spaceAdmission =
-                new SpaceAdmission(cluster, this::stateIfInSync, messenger, messenger::nextRequestId, this::sync);
+        spaceAdmission = new SpaceAdmission(
+                cluster, this::stateIfInSync, this::knowsOfEveryTrim, messenger, messenger::nextRequestId, this::sync);
         backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         history = new HistoryReader(
                 nodeId(), host, localPieces, backlogReads, cluster::topology, messenger::nextRequestId);
@@ -221,6 +222,11 @@ public final class Engine implements Broker {
     private @Nullable JournalState stateIfInSync(int journal) {
         boolean inSync = cluster.topology().journal(journal).inSync().contains(config.self());
         return inSync && !givenUp.contains(journal) ? store.replica(journal).state() : null;
+    }
+
+    /** A leader serves only once it has applied all that its predecessors committed. */
+    private boolean knowsOfEveryTrim(int journal) {
+        return led(journal) != null || !TenantBytes.mayHoldUnappliedTrim(store.replica(journal));
     }
 
     /** @param message anything but a {@link ControlMessage.ToController} */

@@ -23,11 +23,13 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.ServingState;
+import quire.groups.limits.AbsentTopicsException;
 import quire.groups.limits.GroupMemory;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.kafka.Progress;
 import quire.model.Topic;
+import quire.model.Topology;
 
 /**
  * The way in to the library for requests. The library believes that it coordinates a shard until it is told otherwise,
@@ -119,8 +121,9 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
             return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
         }
         long quotasVersion = quotasVersion();
+        Topology topology = broker.cluster().topology();
         CompletableFuture<T> asked = hosted.ask(caller, groupId, question)
-                .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion));
+                .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion, topic, topology));
         return asked.handle((answer, failure) -> failure == null
                         ? safeWhenStale.test(answer)
                         : Errors.maybeUnwrapException(failure) instanceof RetriableException)
@@ -129,15 +132,25 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                         : confirm(List.of(hosted), Errors.NOT_COORDINATOR).thenCompose(_ -> asked));
     }
 
-    /** Clients give up when a quota refuses them, so a controller must first confirm that it hasn't been raised. */
-    private <T> CompletableFuture<T> checkQuotas(Throwable failure, long appliedVersion) {
+    /**
+     * Clients give up when a quota refuses them, so a controller must first confirm what the refusal rests on. Other changes
+     * of metadata don't count, or a busy cluster would put off true refusals.
+     */
+    private <T> CompletableFuture<T> checkQuotas(
+            Throwable failure, long appliedVersion, Topic shardTopic, Topology applied) {
         Throwable cause = Errors.maybeUnwrapException(failure);
         if (!(cause instanceof GroupAuthorizationException || cause instanceof GroupMaxSizeReachedException)) {
             return CompletableFuture.failedFuture(failure);
         }
         return broker.sync()
                 .thenComposeAsync(
-                        synced -> synced && quotasVersion() == appliedVersion
+                        synced -> synced
+                                        && quotasVersion() == appliedVersion
+                                        && Shards.nodesStoodInFor(broker)
+                                                <= Shards.nodesStoodInFor(broker, shardTopic, applied)
+                                        && !(cause instanceof AbsentTopicsException absent
+                                                && absent.anyExistsIn(
+                                                        broker.cluster().catalog()))
                                 ? CompletableFuture.failedFuture(failure)
                                 : refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS),
                         worker());

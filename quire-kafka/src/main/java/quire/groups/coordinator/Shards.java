@@ -116,9 +116,14 @@ public final class Shards implements Broker.Listener, AutoCloseable {
      */
     public static int nodesStoodInFor(Broker broker) {
         Topic topic = broker.cluster().catalog().topic(InternalTopics.GROUPS);
-        Topology topology = broker.cluster().topology();
+        return topic == null
+                ? 0
+                : nodesStoodInFor(broker, topic, broker.cluster().topology());
+    }
+
+    static int nodesStoodInFor(Broker broker, Topic topic, Topology topology) {
         Set<Integer> nodes = new HashSet<>();
-        for (int shard = 0; topic != null && shard < topic.partitionCount(); shard++) {
+        for (int shard = 0; shard < topic.partitionCount(); shard++) {
             JournalRow row = topology.journal(topic.birthJournal(shard));
             if (row.leader() == broker.nodeId()) {
                 nodes.add(row.preferredLeader());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -159,13 +160,19 @@ final class GroupSizeLimits {
         if (memory.limit(tenant, Quota.GROUP_MEMBERS) == Quota.UNLIMITED) {
             return;
         }
-        long added = topics.stream()
+        List<String> added = topics.stream()
                 .filter(topic -> isAbsent(topic) && !subscribed.contains(topic))
                 .distinct()
                 .limit(MAX_ABSENT_TOPICS + 1)
-                .count();
-        if (added > 0 && added + subscribed.stream().filter(this::isAbsent).count() > MAX_ABSENT_TOPICS) {
-            throw tooLarge("subscribe to at most " + MAX_ABSENT_TOPICS + " topics that don't exist");
+                .toList();
+        if (added.isEmpty()) {
+            return;
+        }
+        List<String> absent = Stream.concat(added.stream(), subscribed.stream().filter(this::isAbsent))
+                .limit(MAX_ABSENT_TOPICS + 1)
+                .toList();
+        if (absent.size() > MAX_ABSENT_TOPICS) {
+            throw new AbsentTopicsException(MAX_ABSENT_TOPICS, absent);
         }
     }
 

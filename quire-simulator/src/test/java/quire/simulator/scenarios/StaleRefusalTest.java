@@ -133,6 +133,26 @@ class StaleRefusalTest {
         assertThat(leader.broker().hasJustWoken()).isFalse();
     }
 
+    @Test
+    void aFollowerThatCanNoLongerHearOfATrimsCommitDoesNotCountWhatWasTrimmed() {
+        SimulatedPartition probe = cluster.createTopic("acme.probes", 24, Map.of()).stream()
+                .filter(partition -> orders.followers().contains(partition.leader()))
+                .filter(partition -> !partition.replicas().containsAll(orders.replicas()))
+                .findFirst()
+                .orElseThrow();
+        cluster.runFor(ofSeconds(2));
+        SimulatedNode counter = probe.leader();
+        confirm(limitTo(5000));
+        assertThat(cluster.await(orders.trimVia(leader, 10))).isEqualTo(Outcome.OK);
+        orders.replicas().stream().filter(node -> !node.equals(counter)).forEach(SimulatedNode::kill);
+        cluster.runFor(ofSeconds(13));
+        assertThat(counter.startOffsetOf(orders)).isZero();
+
+        assertThat(probe.produceVia(counter, "paid").awaitOutcome()).isEqualTo(Outcome.OK);
+        cluster.runFor(ofSeconds(1));
+        assertThat(probe.produceVia(counter, "sent").awaitOutcome()).isEqualTo(Outcome.OK);
+    }
+
     private Outcome writeBeforeTheLeaderHearsOf(TenantCommand change) {
         var metadata = cluster.network().holdMetadataFor(leader);
         cluster.await(cluster.activeController().broker().administer(List.of(change), 5000));
