@@ -15,6 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.kafka.InMemoryBroker;
 import quire.model.Change;
 import quire.model.JournalRow;
@@ -89,6 +90,28 @@ class StaleGroupQuotaTest {
         limitMembersTo(2);
 
         assertThat(joinBeforeHearingOf(unrelated, TOO_MANY_ABSENT)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+
+    @Test
+    @ExpectedToFail
+    void aDeletedTopicsOffsetsRefuseNoCommitForGood() {
+        groups.send(GroupRequests.joining(GROUP, "one").setMemberEpoch(-1), 1).join();
+        long old = groups.broker.createTopic("acme.old", 500).number();
+        eventually(() -> groups.tryCommit("acme.old", 500, 1).join(), Errors.NONE::equals);
+        groups.broker.putTenant(
+                "acme",
+                GroupRequests.login("acme"),
+                Map.of(Quota.GROUP_BYTES, groups.stats().usedBytes() / 2));
+        var sync = new CompletableFuture<Boolean>();
+        groups.broker.synced = sync;
+        CompletableFuture<Errors> committed = groups.tryCommit(TOPIC, 1, 1);
+        eventually(() -> committed.isDone() || sync.getNumberOfDependents() > 0, Boolean::booleanValue);
+
+        groups.broker.change(new Change.RemoveTopic(old));
+        sync.complete(true);
+        groups.commit(1);
+
+        assertThat(committed.join()).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
     private Errors joinBeforeHearingOf(Runnable change, List<String> topics) {
