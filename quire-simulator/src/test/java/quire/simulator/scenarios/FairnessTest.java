@@ -107,7 +107,7 @@ class FairnessTest {
         cluster.runFor(ofSeconds(1));
 
         assertThat(events.replicas()).allMatch(node -> node.statusOf(events).producers() <= 16);
-        events.produceTwice(Attempt.Content.idempotent("again", 0, 1)).awaitAcknowledged();
+        events.produce(Attempt.Content.idempotent("again", 0, 1)).awaitAcknowledged();
     }
 
     @Test
