@@ -272,3 +272,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-follower-counts-what-was-trimmed](a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [existing-topics-called-absent](existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
 - [a-deleted-topics-offsets-count-a-moment-longer](a-deleted-topics-offsets-count-a-moment-longer.md): open; a commit just after a deletion can be refused for `group-bytes`
+- [a-java-member-repeats-an-old-commit](a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer

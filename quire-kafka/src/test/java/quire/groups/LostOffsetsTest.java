@@ -146,6 +146,34 @@ class LostOffsetsTest {
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
     }
 
+    /** The client corrects its own position, but not the offsets that its application keeps and commits as it closes. */
+    @Test
+    void andStillIsIfAMemberRepeatsThatCommitAfterTheLoss() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+
+        assertThat(commitAs(member, 8)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedToFail("it looks like a commit of new messages")
+    void orCommitsLateWhatItHadPolledBeforeTheLoss() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        JoinGroupResponseData member = join("");
+        commitAs(member, 3);
+        goOnFromTwoMessages(node);
+
+        commitAs(member, 5);
+
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+    }
+
     /** It had read beyond its commit, which by itself is sound. */
     @Test
     void aMemberThatKnowsNoEpochsHasToRejoinBeforeItCommitsAgain() {

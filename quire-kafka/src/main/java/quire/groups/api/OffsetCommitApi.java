@@ -107,7 +107,10 @@ public final class OffsetCommitApi {
             // The member rejoins, and is told where the loss began.
             throw Errors.ILLEGAL_GENERATION.exception();
         }
-        keepMarksOfRepeats(turn, known);
+        keepMarksOfRepeats(
+                turn,
+                known,
+                LostOffsets.asksByItself(context) && !known.memberId().isEmpty());
         // The library would make a group even for a commit of nothing.
         CompletableFuture<Commit> committed = known.topics().isEmpty()
                 ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
@@ -143,8 +146,12 @@ public final class OffsetCommitApi {
         return false;
     }
 
-    /** A repeat is no further than before, so a new leader is no reason to write it, unless a loss may have come between. */
-    private void keepMarksOfRepeats(GroupTurn turn, OffsetCommitRequestData known) {
+    /**
+     * A repeat is no further than before, so a new leader is no reason to write it, unless a loss may have come between.
+     *
+     * @param evenAcrossALoss for a member that isn't sent to rejoin, and whose application may repeat what it had before the loss
+     */
+    private void keepMarksOfRepeats(GroupTurn turn, OffsetCommitRequestData known, boolean evenAcrossALoss) {
         ClusterState cluster = broker.cluster();
         for (OffsetCommitRequestTopic asked : known.topics()) {
             for (var commit : asked.partitions()) {
@@ -159,7 +166,8 @@ public final class OffsetCommitApi {
                     if (mark < LossMarks.NO_EPOCH
                             && mark != commit.committedLeaderEpoch()
                             && LossMarks.toShow(mark) == LossMarks.toShow(commit.committedLeaderEpoch())
-                            && (!LossMarks.mayBeFromBeforeALoss(mark, cluster, route)
+                            && (evenAcrossALoss
+                                    || !LossMarks.mayBeFromBeforeALoss(mark, cluster, route)
                                     || LossMarks.ofAll(cluster) == 0)) {
                         commit.setCommittedLeaderEpoch(mark);
                     }
