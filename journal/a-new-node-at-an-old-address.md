@@ -16,3 +16,5 @@ cluster's wait for a node has only its own ports to go by.
 **Test.** `UsageTest.aNewNodeAtALostOnesAddressDoesNotAnswerForIt` and `.norDoesAnotherClustersNodeWithItsId`.
 
 It costs nothing.
+
+**Found by a tester of the fix.** `clusterId` was a number, which jq and JavaScript round, so a script that copied it was refused. It is now text (`ClusterReportTest`).

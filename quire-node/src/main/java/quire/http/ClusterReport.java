@@ -1,5 +1,6 @@
 package quire.http;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import quire.model.NodeInfo;
  * The whole cluster, as one node found it just now: {@code /api/cluster}. Its size follows the number of journals.
  *
  * @param problems the gravest first, each saying who waits for whom; empty if the cluster is healthy
- * @param clusterId 0 if the asked node doesn't know it yet
+ * @param clusterId 0 if the asked node doesn't know it yet. It is written as text, since scripts round large numbers.
  * @param current whether a controller has just confirmed what the asked node knows. If not, anything may be missing or old.
  * @param controller the node that leads the controller quorum, if any does
  * @param topics null, like {@code partitions}, if the asked node has no metadata yet. It then knows of no journals either.
@@ -18,7 +19,7 @@ import quire.model.NodeInfo;
 public record ClusterReport(
         Health health,
         List<String> problems,
-        long clusterId,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) long clusterId,
         int askedNode,
         boolean current,
         @Nullable Integer controller,
