@@ -15,7 +15,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     private final int leastBytes;
 
     /**
-     * @param expectedBytes negative unless memory is set aside for them
+     * @param expectedBytes negative unless memory is set aside for them, and 0 once they have all come
      * @param encrypted if so, a frame's last byte may lie at the far end of a TLS record
      */
     ReadSizes(IntSupplier expectedBytes, BooleanSupplier isMemoryScarce, boolean encrypted) {
@@ -31,7 +31,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
             @Override
             public int guess() {
                 int expected = expectedBytes.getAsInt();
-                if (expected >= 0) {
+                if (expected > 0) {
                     return Math.clamp(expected, leastBytes, LARGEST_BYTES);
                 }
                 return isMemoryScarce.getAsBoolean() ? Connection.EARNEST_BYTES : USUAL_BYTES;
