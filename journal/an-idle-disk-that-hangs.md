@@ -10,4 +10,7 @@ If it fails or takes over 1.5 s, the cluster is DEGRADED, and for a stop the nod
 
 **Tests.** `StopCheckTest.aNodeWhoseDiskHangs…` and `.norIsItAVoter`, `DiskTrialTest`. No test in CI freezes a real file system.
 
-**Cost.** One or two flushes on every node for each survey. A disk that is merely that slow is reported too, for as long as it is. The node's user must own the two folders.
+**Cost.** One or two flushes on every node for each survey. A disk that is merely that slow is reported too, for as long as it is.
+
+**Found by a tester of the fix.** Only its owner may set a folder's time, so a node that could write its folders, but didn't own them, was DEGRADED for good. It now only flushes
+them, which may miss a frozen file system (`DiskTrialTest.aFolderThatTheNodeMayWrite…`).

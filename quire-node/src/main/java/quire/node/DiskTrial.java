@@ -2,6 +2,7 @@ package quire.node;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -18,6 +19,10 @@ import org.slf4j.LoggerFactory;
 final class DiskTrial {
     private static final Logger LOG = LoggerFactory.getLogger(DiskTrial.class);
     private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+    interface Change {
+        void make() throws IOException;
+    }
 
     private final BooleanSupplier flush;
     private final Duration patience;
@@ -43,8 +48,19 @@ final class DiskTrial {
 
     /** Changing a folder's time is a write that needs no room and leaves no file. */
     static boolean touch(Path folder) {
+        return touch(folder, () -> Files.setLastModifiedTime(folder, FileTime.from(Instant.now())));
+    }
+
+    static boolean touch(Path folder, Change setTime) {
         try (FileChannel channel = FileChannel.open(folder)) {
-            Files.setLastModifiedTime(folder, FileTime.from(Instant.now()));
+            try {
+                setTime.make();
+            } catch (FileSystemException e) {
+                // Only its owner may set the time, but a node needs no more than to write there.
+                if (!Files.isWritable(folder)) {
+                    throw e;
+                }
+            }
             channel.force(true);
             return true;
         } catch (IOException e) {

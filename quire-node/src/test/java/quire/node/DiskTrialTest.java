@@ -2,6 +2,7 @@ package quire.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,15 @@ class DiskTrialTest {
 
         assertThat(flushes.get()).isLessThanOrEqualTo(1);
         flushed.complete(true);
+    }
+
+    @Test
+    void aFolderThatTheNodeMayWriteButDoesNotOwnPasses(@TempDir Path folder) {
+        DiskTrial.Change refused = () -> {
+            throw new FileSystemException(folder.toString(), null, "Operation not permitted");
+        };
+
+        assertThat(DiskTrial.touch(folder, refused)).isTrue();
     }
 
     @Test
