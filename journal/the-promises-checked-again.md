@@ -171,3 +171,12 @@ A tester who wrote none of the broker repeated the recorded runs at 09773822, on
 | P63 | held in part | No producer id came twice; metadata was never lost |
 | P65 to P74 | not checked | Three runs had TLS and logins, but no attacker |
 | P75 to P85 | not checked | |
+
+### Other testers, and the long runs
+Three more testers took the core, the clients and the operator's tools at the same commit, and others then attacked each fix. Each bug that they found has its own entry.
+No acknowledged message was missing from a log in their runs under load.
+
+- `bin/plant-bugs` caught all 40 at bb3e32dc.
+- Of seeds 700001 to 712000 at 3877a2bd, two failed. One was [a leader that no entry left](followers-that-answer-but-get-nothing.md). In 706572 a floor was committed 3 s after a partition
+  had gone home, just when the check for an idle cluster stops allowing for that. Floors are committed every 2 s, so the check looks too tight, but it is unchanged.
+- An archived batch that was damaged on all three replicas held up that partition's forgotten producers, and `journal accept-loss` didn't release them. That was seen once, and has no test.
