@@ -14,3 +14,6 @@ was then marked as a commit from after the loss, so the successor was given no e
 
 **Still open.** A late commit of a *different* offset, polled before the loss, looks like one of new messages (`orCommitsLate…`, expected to fail). Refusing it, as for other clients,
 would throw an exception at applications that have done nothing wrong, and has not been tried.
+
+A tester of this fix found that it misses a consumer that assigns itself partitions (`orAssignsItselfPartitions…`, expected to fail). Its repeat looks like an operator's reset to the same offset.
+Keeping the mark for both, so that such a reset would reread, has not been tried.

@@ -180,3 +180,8 @@ No acknowledged message was missing from a log in their runs under load.
 - Of seeds 700001 to 712000 at 3877a2bd, two failed. One was [a leader that no entry left](followers-that-answer-but-get-nothing.md). In 706572 a floor was committed 3 s after a partition
   had gone home, just when the check for an idle cluster stops allowing for that. Floors are committed every 2 s, so the check looks too tight, but it is unchanged.
 - An archived batch that was damaged on all three replicas held up that partition's forgotten producers, and `journal accept-loss` didn't release them. That was seen once, and has no test.
+
+### After the fixes
+At 917e15a0, four runs side by side on five cores each, with seeds 718680 to 718683: the outside recorder with TLS and in storms, `bin/faults --thorough --librdkafka`, and the tester's own.
+They had 136 faults and 2,528,620 acknowledgements, and nothing was lost or answered wrongly. A deposed leader no longer served a deleted topic's messages.
+**P36 broke** twice in the storms: a node that got SIGTERM within 0.6 s of being started exited at once with 143 instead of 0. That is not fixed, and has no test.

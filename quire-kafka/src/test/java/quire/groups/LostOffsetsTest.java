@@ -174,6 +174,18 @@ class LostOffsetsTest {
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
     }
 
+    @Test
+    @ExpectedToFail("it looks like an operator's reset to the same offset")
+    void orAssignsItselfPartitionsAndRepeatsItsCommit() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        commit(5, -1);
+        goOnFromTwoMessages(node);
+
+        commit(5, -1);
+
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+    }
+
     /** It had read beyond its commit, which by itself is sound. */
     @Test
     void aMemberThatKnowsNoEpochsHasToRejoinBeforeItCommitsAgain() {

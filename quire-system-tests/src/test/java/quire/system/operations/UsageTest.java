@@ -8,6 +8,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
@@ -128,12 +129,34 @@ class UsageTest {
     }
 
     @Test
+    @ExpectedToFail("a node with an empty disk joins whichever cluster's controllers dial it")
+    void aBlankNodeAtALostOnesAddressDoesNotJoinAClusterThatItWasNotToldOf() throws InterruptedException {
+        NodeProcess lost = cluster.addNode();
+        lost.awaitReady();
+        lost.kill();
+        try (TestCluster other = TestCluster.ofNodes(3).set("journals", 1).start()) {
+            other.killAll();
+            NodeProcess stranger = other.addNode();
+            stranger.kill();
+            stranger.moveTo(lost.port());
+            stranger.start();
+
+            for (int tenths = 0; tenths < 600; tenths++) {
+                assertThat(stranger.isReady()).isFalse();
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    @Test
     void norDoesAnotherClustersNodeWithItsId() {
         NodeProcess lost = cluster.addNode();
         lost.awaitReady();
         lost.kill();
         try (TestCluster other = TestCluster.ofNodes(3).set("journals", 1).start()) {
             NodeProcess stranger = other.addNode();
+            // Until it has joined, it belongs to no cluster.
+            stranger.awaitReady();
             stranger.kill();
             stranger.moveTo(lost.port());
             stranger.start();
