@@ -275,3 +275,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-java-member-repeats-an-old-commit](a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-hang-up-read-byte-by-byte](a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): open; an empty node at another cluster's old address joined that one
+- [the-idle-check-looked-late](the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late

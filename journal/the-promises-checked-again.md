@@ -178,7 +178,7 @@ No acknowledged message was missing from a log in their runs under load.
 
 - `bin/plant-bugs` caught all 40 at bb3e32dc.
 - Of seeds 700001 to 712000 at 3877a2bd, two failed. One was [a leader that no entry left](followers-that-answer-but-get-nothing.md). In 706572 a floor was committed 3 s after a partition
-  had gone home, just when the check for an idle cluster stops allowing for that. Floors are committed every 2 s, so the check looks too tight, but it is unchanged.
+  had gone home, just when the check for an idle cluster stops allowing for that. [The check was wrong](the-idle-check-looked-late.md).
 - An archived batch that was damaged on all three replicas held up that partition's forgotten producers, and `journal accept-loss` didn't release them. That was seen once, and has no test.
 
 ### After the fixes

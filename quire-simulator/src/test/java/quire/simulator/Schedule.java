@@ -218,14 +218,19 @@ final class Schedule {
     private void fallSilent() {
         world.note(() -> "PHASE rest");
         long[] deadline = {world.now() + 60 * World.SECOND};
+        long[] lastTraffic = {0};
+        // The check below looks only now and then, and mustn't take what came just before a deadline for late.
+        Runnable excuseTraffic = () -> lastTraffic[0] = traffic();
+        world.after(deadline[0] - world.now(), excuseTraffic);
         // A partition goes home a minute or more after it has cooled, so that alone may come later.
         cluster.moveWatch.listen(move -> {
             if (isOfKind(move.from(), JournalKind.HOT) && isOfKind(move.to(), JournalKind.QUIET)) {
                 deadline[0] = Math.max(deadline[0], world.now() + 3 * World.SECOND);
+                world.after(deadline[0] - world.now(), excuseTraffic);
             }
         });
         awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
-        long[] lastTraffic = {traffic()};
+        excuseTraffic.run();
         // A store goes on to sort its old segments, once, and at a set pace.
         long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
         awaitSilence(
