@@ -276,3 +276,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-hang-up-read-byte-by-byte](a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): open; an empty node at another cluster's old address joined that one
 - [the-idle-check-looked-late](the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
+- [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): an empty node at another cluster's old address joined that one
+- [a-blank-node-answers-for-any-cluster](a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's

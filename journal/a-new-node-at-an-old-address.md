@@ -10,8 +10,8 @@ one, or the local cluster's wait for a node. No test gave an address to another 
 answer. Checking an id in each reply would have left out the orders, and every reply that has none.
 
 That left a node of another cluster with the same id, as the fix's author noted: its usage was taken for the lost node's, and the command exited 0. So the request now names the cluster too, as
-the caller's own metadata or the last `/api/cluster` gave it. If either side knows no cluster, only the id is compared: a node on an empty disk must be able to say what it waits for, and the local
-cluster's wait for a node has only its own ports to go by.
+the caller's own metadata or the last `/api/cluster` gave it. If the caller knows no cluster, only the id is compared: the local
+cluster's wait for a node has only its own ports to go by. At first a node that knew none [answered for any](a-blank-node-answers-for-any-cluster.md).
 
 **Test.** `UsageTest.aNewNodeAtALostOnesAddressDoesNotAnswerForIt` and `.norDoesAnotherClustersNodeWithItsId`.
 

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.broker.Broker;
 
 /** One connection, which carries one request. They are too few for keeping connections to be worth its rules. */
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -29,12 +28,12 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private static final int SECONDS_TO_FINISH = 60;
 
-    private final Broker broker;
+    private final NodeView node;
     private final Routes routes;
     private final Doorkeeper doorkeeper;
 
-    Exchange(Broker broker, Routes routes, Doorkeeper doorkeeper) {
-        this.broker = broker;
+    Exchange(NodeView node, Routes routes, Doorkeeper doorkeeper) {
+        this.node = node;
         this.routes = routes;
         this.doorkeeper = doorkeeper;
     }
@@ -127,14 +126,19 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
     }
 
-    /** A node that knows no cluster yet may be the caller's own on an empty disk, and must be able to say what it waits for. */
     private boolean isForUs(HttpHeaders headers) {
-        long clusterId = broker.cluster().clusterId();
-        return allows(headers, ApiClient.MEANT_FOR, broker.nodeId())
-                && (clusterId == 0 || allows(headers, ApiClient.OF_CLUSTER, clusterId));
+        String id = headers.get(ApiClient.MEANT_FOR);
+        String cluster = headers.get(ApiClient.OF_CLUSTER);
+        return (id == null || id.equals(Integer.toString(node.broker().nodeId())))
+                && (cluster == null || answersFor(cluster));
     }
 
-    private static boolean allows(HttpHeaders headers, String name, long own) {
-        return !headers.contains(name) || headers.get(name).equals(Long.toString(own));
+    private boolean answersFor(String cluster) {
+        try {
+            long clusterId = Long.parseLong(cluster);
+            return clusterId == 0 ? node.clusterId() == 0 : node.answersFor(clusterId);
+        } catch (NumberFormatException _) {
+            return false;
+        }
     }
 }

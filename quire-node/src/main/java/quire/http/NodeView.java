@@ -43,6 +43,12 @@ public interface NodeView {
         return topic;
     }
 
+    /** The one that its disk belongs to or is to join, even before it has any metadata; 0 if it doesn't know. */
+    long clusterId();
+
+    /** Whether it is that cluster's node. One on an empty disk goes by what its own controllers say. */
+    boolean answersFor(long clusterId);
+
     CompletableFuture<BrokerStatus> status();
 
     /** Empty unless this node is a controller. */

@@ -65,7 +65,7 @@ record Survey(
         ClusterState cluster = self.broker().cluster();
         Topology topology = cluster.topology();
         return new Survey(
-                cluster.clusterId(),
+                self.clusterId(),
                 topology,
                 List.copyOf(self.controllers().keySet()),
                 addresses(self, topology),
@@ -84,7 +84,7 @@ record Survey(
         Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
         int ownId = self.broker().nodeId();
-        long clusterId = self.broker().cluster().clusterId();
+        long clusterId = self.clusterId();
         try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
             addresses(self, topology).forEach((id, address) -> {
                 NodeInfo known = topology.node(id);

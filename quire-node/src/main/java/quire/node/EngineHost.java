@@ -229,6 +229,20 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         return store.clusterId();
     }
 
+    @Override
+    public long votersClusterId() {
+        Voter local = voter;
+        return local == null ? 0 : local.quorum().clusterId();
+    }
+
+    long expectedCluster() {
+        return links.expectedCluster();
+    }
+
+    boolean answersFor(long clusterId) {
+        return links.answersFor(clusterId);
+    }
+
     Set<Integer> reachedNodes() {
         return links.reachedAmong(engine.cluster().topology().nodes().values().stream()
                 .filter(node -> node.isRunning() && node.id() != config.id())

@@ -216,6 +216,16 @@ public final class Node implements NodeView {
     }
 
     @Override
+    public long clusterId() {
+        return host.expectedCluster();
+    }
+
+    @Override
+    public boolean answersFor(long clusterId) {
+        return host.answersFor(clusterId);
+    }
+
+    @Override
     public CompletableFuture<BrokerStatus> status() {
         return host.ask(Engine::status);
     }

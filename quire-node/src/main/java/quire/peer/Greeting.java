@@ -23,12 +23,24 @@ import quire.quorum.Founders;
  *   25   24 from           length, node, incarnation, disk
  *   49    . address        length, host, port
  *    .    . controllers    count, then ids
+ *    .    8 expectedCluster
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
  * @param to the node that the sender believes it is talking to
+ * @param expectedCluster the one that its disk belongs to or is to join; 0 if it doesn't know yet
  */
-record Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane, Founders controllers) {
+record Greeting(
+        long clusterId,
+        Member from,
+        Address address,
+        int to,
+        Message.Lane lane,
+        Founders controllers,
+        long expectedCluster) {
+    /** Earlier versions name only their disk's cluster, and talk to anybody while that is none. */
+    private static final long UNSAID = -1;
+
     private static final int MAGIC = 0x51_55_49_52;
 
     /** The newest version of the messages that this build speaks, and the oldest that it still understands. */
@@ -38,7 +50,7 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
-        this(clusterId, from, address, to, lane, new Founders(List.of()));
+        this(clusterId, from, address, to, lane, new Founders(List.of()), UNSAID);
     }
 
     void write(ByteWriter out) {
@@ -51,6 +63,7 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
                 .struct(from, Member::write)
                 .struct(address, Address::write);
         controllers.write(out);
+        out.int64(expectedCluster);
     }
 
     static Greeting read(ByteReader in) {
@@ -66,10 +79,27 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
         long clusterId = in.int64();
         int to = in.int32();
         Message.Lane lane = in.constant(Message.Lane.values());
-        return new Greeting(clusterId, in.struct(Member::read), in.struct(Address::read), to, lane, Founders.read(in));
+        return new Greeting(
+                clusterId,
+                in.struct(Member::read),
+                in.struct(Address::read),
+                to,
+                lane,
+                Founders.read(in),
+                in.isAtEnd() ? UNSAID : in.int64());
+    }
+
+    /** 0 if it names none. */
+    long namedCluster() {
+        return expectedCluster == UNSAID ? clusterId : expectedCluster;
+    }
+
+    /** Such a node says nothing more on this connection. */
+    boolean seeksItsCluster() {
+        return expectedCluster == 0;
     }
 
     boolean isForeignTo(long ownClusterId) {
-        return clusterId != 0 && ownClusterId != 0 && clusterId != ownClusterId;
+        return namedCluster() != 0 && ownClusterId != 0 && namedCluster() != ownClusterId;
     }
 }

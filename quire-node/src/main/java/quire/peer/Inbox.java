@@ -15,6 +15,7 @@ import quire.model.MalformedException;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NewerFormatException;
+import quire.protocol.ControlMessage;
 import quire.protocol.Messages;
 import quire.protocol.UnknownMessageException;
 
@@ -24,10 +25,19 @@ final class Inbox extends ByteToMessageDecoder {
     private static final int MAX_GREETING_BYTES = 1024;
     private static final int GREETING_SECONDS = 10;
 
+    /** What is passed on of all that follows the greeting. */
+    enum Hearing {
+        NOTHING,
+        /** They name their cluster, and a controller that has lost its disk must know them before it decides anything. */
+        HELLOS,
+        EVERYTHING
+    }
+
     private final PeerLinks links;
     private final @Nullable Link dialled;
     private final BitSet ignoredKinds = new BitSet();
     private @Nullable Member peer;
+    private Hearing hearing = Hearing.NOTHING;
 
     /** @param dialled the link that made this connection, or null if it was accepted */
     Inbox(PeerLinks links, @Nullable Link dialled) {
@@ -61,8 +71,8 @@ final class Inbox extends ByteToMessageDecoder {
                 if (peer == null) {
                     Greeting greeting = Greeting.read(body);
                     peer = greeting.from();
-                    links.onGreeting(context.channel(), greeting, dialled);
-                } else {
+                    hearing = links.onGreeting(context.channel(), greeting, dialled);
+                } else if (hearing != Hearing.NOTHING) {
                     deliver(peer, body);
                 }
             }
@@ -85,10 +95,14 @@ final class Inbox extends ByteToMessageDecoder {
             }
             return;
         } catch (NewerFormatException e) {
-            links.receiver().fail("can't follow node " + from.node() + ": " + e.getMessage());
+            if (hearing == Hearing.EVERYTHING) {
+                links.receiver().fail("can't follow node " + from.node() + ": " + e.getMessage());
+            }
             return;
         }
-        links.deliver(from, message);
+        if (hearing == Hearing.EVERYTHING || message instanceof ControlMessage.Hello) {
+            links.deliver(from, message);
+        }
     }
 
     @Override

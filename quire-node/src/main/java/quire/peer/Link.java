@@ -40,10 +40,14 @@ final class Link {
         this.links = links;
     }
 
-    void send(Message message) {
+    void dialIfDue() {
         if (channel == null && !dialling && System.nanoTime() - redialNanos >= 0) {
             dial();
         }
+    }
+
+    void send(Message message) {
+        dialIfDue();
         boolean hasRoom = channel != null
                 ? channel.isWritable() && (outlet == null || outlet.hasRoom())
                 : dialling && (pending == null || pending.readableBytes() < MAX_BYTES_WHILE_DIALLING);

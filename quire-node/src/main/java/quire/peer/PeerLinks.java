@@ -25,6 +25,7 @@ import quire.model.Message;
 import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.peer.Inbox.Hearing;
 import quire.peer.shaping.Shaper;
 import quire.protocol.LinkMessage;
 import quire.protocol.Messages;
@@ -58,6 +59,11 @@ public final class PeerLinks implements Network {
 
         /** 0 until this node's disk has joined one. */
         long clusterId();
+
+        /** That of this node's voter, which learns it from the other voters; 0 if it has none. */
+        default long votersClusterId() {
+            return 0;
+        }
     }
 
     private final EventLoop loop;
@@ -67,6 +73,7 @@ public final class PeerLinks implements Network {
     private final Founders controllers;
     private final Sockets sockets;
     private final PeerIdentities identities;
+    private final ClusterDiscovery discovery;
     private final Receiver receiver;
     private final Shaper shaper;
     private final Frames frames = new Frames();
@@ -78,6 +85,10 @@ public final class PeerLinks implements Network {
     private final Map<Member, Channel> duplicates = new HashMap<>();
 
     private final Set<Integer> warnedOf = new HashSet<>();
+    /** The connections that were greeted before this node's disk had joined a cluster. */
+    private final Set<Channel> provisional = new HashSet<>();
+
+    private long announcedCluster;
     private Topology topology = Topology.EMPTY;
 
     /** @param seeds the controllers, whose addresses are known before any metadata is */
@@ -96,6 +107,7 @@ public final class PeerLinks implements Network {
         this.controllers = new Founders(List.copyOf(seeds.keySet()));
         this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()), tls);
         this.identities = new PeerIdentities(seeds, tls == null ? (_, _) -> true : Tls::peerIs);
+        this.discovery = new ClusterDiscovery(self.node(), seeds.keySet());
         this.addresses = new HashMap<>(seeds);
         this.receiver = receiver;
         this.shaper = new Shaper(loop, this::probe);
@@ -115,6 +127,35 @@ public final class PeerLinks implements Network {
         Set<Integer> reached = new HashSet<>(nodes);
         reached.removeAll(echoes.silentAmong(nodes));
         return reached;
+    }
+
+    /**
+     * Whether this node is that cluster's or, while it knows none, has reason to think so. It must then be able to tell that
+     * cluster's operator what it waits for. Any thread may call it.
+     */
+    public boolean answersFor(long clusterId) {
+        long own = expectedCluster();
+        return own == 0 ? discovery.suggests(clusterId) : own == clusterId;
+    }
+
+    /** The one that this node's disk belongs to or is to join; 0 if it doesn't know yet. Any thread may call it. */
+    public long expectedCluster() {
+        long joined = receiver.clusterId();
+        if (joined != 0) {
+            return joined;
+        }
+        long voters = receiver.votersClusterId();
+        return voters != 0 ? voters : discovery.agreed();
+    }
+
+    /** What to name in greetings. Both ends have judged a connection by its greetings, so those that named another must go. */
+    private long announceCluster() {
+        long expected = expectedCluster();
+        if (expected != announcedCluster) {
+            announcedCluster = expected;
+            List.copyOf(provisional).forEach(Channel::close);
+        }
+        return expected;
     }
 
     public void topologyChanged(Topology newTopology) {
@@ -146,6 +187,11 @@ public final class PeerLinks implements Network {
             loop.execute(() -> receiver.receive(self, message));
         } else if (!loop.inEventLoop()) {
             loop.execute(() -> send(node, message));
+        } else if (announceCluster() == 0) {
+            // Whoever heard a hello would register this node. So it only asks its controllers for their greetings.
+            if (seeds.containsKey(node)) {
+                link(node, Message.Lane.CONTROL).dialIfDue();
+            }
         } else if (addresses.containsKey(node)) {
             link(node, message.laneIn(topology)).send(message);
         }
@@ -208,43 +254,68 @@ public final class PeerLinks implements Network {
     }
 
     private void greet(Channel channel, int to, Message.Lane lane) {
+        var greeting = new Greeting(receiver.clusterId(), self, address, to, lane, controllers, announceCluster());
+        if (greeting.clusterId() == 0) {
+            provisional.add(channel);
+            channel.closeFuture().addListener(_ -> provisional.remove(channel));
+        }
         ByteBuf frame = channel.alloc().directBuffer();
-        frames.write(new Greeting(receiver.clusterId(), self, address, to, lane, controllers)::write, frame);
+        frames.write(greeting::write, frame);
         channel.writeAndFlush(frame, channel.voidPromise());
     }
 
-    void onGreeting(Channel channel, Greeting greeting, @Nullable Link dialled) {
+    Hearing onGreeting(Channel channel, Greeting greeting, @Nullable Link dialled) {
         int from = greeting.from().node();
         if (!identities.admit(channel, greeting, topology)) {
             channel.close();
-            return;
+            return Hearing.NOTHING;
         }
         if (dialled == null) {
             Stranger.on(channel).recognise();
             greet(channel, from, greeting.lane());
             if (greeting.clusterId() != 0 && greeting.to() == self.node()) {
+                discovery.calledBy(from, greeting.clusterId());
                 receiver.calledBy(from, greeting.clusterId());
             }
         }
-        boolean foreign = greeting.isForeignTo(receiver.clusterId());
-        if (foreign && dialled != null) {
+        if (dialled != null && greeting.isForeignTo(receiver.clusterId())) {
             receiver.foreign(dialled.node);
         }
-        if (foreign
+        if (greeting.isForeignTo(receiver.clusterId())
                 || hasOtherControllers(greeting, dialled != null)
                 || greeting.to() != self.node()
                 || from == self.node()
                 || (dialled != null && from != dialled.node)) {
             channel.close();
-            return;
+            return Hearing.NOTHING;
         }
+        long announced = announcedCluster;
+        if (dialled != null) {
+            discovery.answeredBy(from, greeting.namedCluster());
+        }
+        long own = announceCluster();
+        // A node that seeks its cluster dials only for the greeting, and a later one may tell it more.
+        boolean hasServed = dialled == null ? greeting.seeksItsCluster() : own == 0;
+        if (hasServed || own != announced || greeting.isForeignTo(own)) {
+            channel.close();
+            return Hearing.NOTHING;
+        }
+        if (own == 0) {
+            return Hearing.HELLOS;
+        }
+        adopt(channel, greeting, dialled != null);
+        return Hearing.EVERYTHING;
+    }
+
+    private void adopt(Channel channel, Greeting greeting, boolean wasDialled) {
+        int from = greeting.from().node();
         // A second process started with a running node's id must not take over that node's links.
         NodeInfo known = topology.node(from);
         if (known == null || !known.isRunning() || known.address().equals(greeting.address())) {
             identities.linked(channel, greeting.from());
             addresses.put(from, greeting.address());
             closeStaleLinks(greeting.from());
-            if (dialled != null || !mustBeDialled(from, greeting.address())) {
+            if (wasDialled || !mustBeDialled(from, greeting.address())) {
                 link(from, greeting.lane()).offer(channel, greeting.from());
             }
         } else if (greeting.lane() == Message.Lane.CONTROL) {

@@ -20,7 +20,7 @@ import quire.model.Coded;
  *   11    8 clusterId  the sender's
  *   19    8 token      in a request, the sender's boot; in a reply, its stamp
  *   27    4 length
- *   31    n body       a {@link Report}, or one of Ratis's protocol buffers
+ *   31    n body       a {@link Surveyor.Answer}, or one of Ratis's protocol buffers
  * </pre>
  */
 record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] body) {

@@ -27,6 +27,8 @@ final class Gatekeeper {
     private final Stamps stamps = new Stamps(RANDOM::nextLong);
     private volatile Identity identity;
     private volatile VoteGate gate = VoteGate.CLOSED;
+    private final Set<Integer> strangers = new HashSet<>();
+    private Survey everyone;
     private volatile Survey survey;
     private volatile Set<Long> excusedBoots = Set.of();
 
@@ -41,7 +43,8 @@ final class Gatekeeper {
         this.identity = identity;
         List<Integer> others =
                 config.others().stream().map(QuorumConfig.Voter::id).toList();
-        survey = Survey.begin(config.nodeId(), others);
+        everyone = Survey.begin(config.nodeId(), others);
+        survey = everyone;
     }
 
     VoteGate gate() {
@@ -83,8 +86,19 @@ final class Gatekeeper {
         return new Report(saved.clusterId(), boot, saved.disk(), stage, term, logEnd, leaderId, excusedBoots);
     }
 
-    synchronized void heard(int voter, @Nullable Report answer) {
-        survey = survey.with(voter, answer);
+    void heard(int voter, @Nullable Report answer) {
+        heard(voter, answer, true);
+    }
+
+    /** @param isMutual see {@link Surveyor.Answer} */
+    synchronized void heard(int voter, @Nullable Report answer, boolean isMutual) {
+        if (isMutual) {
+            strangers.remove(voter);
+        } else {
+            strangers.add(voter);
+        }
+        everyone = everyone.with(voter, answer);
+        survey = everyone.without(strangers, clusterId());
     }
 
     /** Covers only the voters that are held up now, so that it can't excuse a later start that nobody has judged. */

@@ -161,6 +161,12 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         return run == null ? QuorumStatus.notRunning(whyNotRunning) : run.status();
     }
 
+    /** 0 until it has founded or joined one, and while it is starting. Never blocks. */
+    public long clusterId() {
+        VoterRun run = running;
+        return run == null ? Report.NO_CLUSTER : run.clusterId();
+    }
+
     /** Reads the disk. */
     public StoredLog storedLog() throws IOException {
         VoterRun run = running;

@@ -25,15 +25,7 @@ record Report(
     static final long NO_CLUSTER = 0;
     static final int NO_LEADER = -1;
 
-    byte[] encode() {
-        return new ByteWriter().struct(this, Report::write).toArray();
-    }
-
-    static Report decode(byte[] bytes) {
-        return new ByteReader(bytes).struct(Report::read);
-    }
-
-    private void write(ByteWriter out) {
+    void write(ByteWriter out) {
         out.int64(clusterId)
                 .int64(boot)
                 .constant(disk)
@@ -45,7 +37,7 @@ record Report(
                 .list(excusedBoots, (excused, o) -> o.int64(excused));
     }
 
-    private static Report read(ByteReader in) {
+    static Report read(ByteReader in) {
         return new Report(
                 in.int64(),
                 in.int64(),

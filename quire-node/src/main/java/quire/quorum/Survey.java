@@ -1,5 +1,6 @@
 package quire.quorum;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,24 @@ record Survey(int self, List<Integer> others, Map<Integer, Report> answers, Set<
     Survey within(long clusterId) {
         Map<Integer, Report> ours = new TreeMap<>(answers);
         ours.values().removeIf(answer -> answer.clusterId() != clusterId && answer.clusterId() != Report.NO_CLUSTER);
+        return new Survey(self, others, ours, tried);
+    }
+
+    /**
+     * Leaves out those that may be another cluster's voters, at addresses that were once ours. Where either side has no
+     * cluster, ids can't tell. It then takes a voter that calls this one too, or a majority that are of one cluster.
+     *
+     * @param strangers the voters that don't find this one where they look for it
+     */
+    Survey without(Set<Integer> strangers, long ownClusterId) {
+        List<Long> clusters = answers.values().stream().map(Report::clusterId).toList();
+        Map<Integer, Report> ours = new TreeMap<>(answers);
+        ours.entrySet().removeIf(answer -> {
+            long theirs = answer.getValue().clusterId();
+            boolean isVouchedFor = theirs != Report.NO_CLUSTER
+                    && (ownClusterId != Report.NO_CLUSTER || Collections.frequency(clusters, theirs) >= majority());
+            return strangers.contains(answer.getKey()) && !isVouchedFor;
+        });
         return new Survey(self, others, ours, tried);
     }
 

@@ -5,9 +5,24 @@ import java.net.ConnectException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
 
 /** Keeps asking one other voter for its {@link Report}: often while something depends on it, otherwise now and then. */
 final class Surveyor implements AutoCloseable {
+    /** @param isMutual whether the voter finds this very start of the asker at the address that it was given for it */
+    record Answer(Report report, boolean isMutual) {
+        byte[] encode() {
+            return new ByteWriter().struct(report, Report::write).bool(isMutual).toArray();
+        }
+
+        /** Earlier versions sent only the report. */
+        static Answer decode(byte[] bytes) {
+            var in = new ByteReader(bytes);
+            return new Answer(in.struct(Report::read), in.isAtEnd() || in.bool());
+        }
+    }
+
     private static final long URGENT_MILLIS = 20;
     private static final long PATIENT_MILLIS = 200;
     private static final long SETTLED_MILLIS = 1000;
@@ -18,6 +33,7 @@ final class Surveyor implements AutoCloseable {
     private final Links links;
     private final Gatekeeper keeper;
     private final Doorbell doorbell = new Doorbell();
+    private volatile @Nullable Report latest;
     private volatile boolean gone;
     private volatile boolean closed;
     private volatile long hurriedAtNanos = System.nanoTime();
@@ -32,7 +48,12 @@ final class Surveyor implements AutoCloseable {
     void start(BooleanSupplier afterAnswer) {
         Thread.ofPlatform().daemon().name("quorum-survey-" + voter).start(() -> {
             while (!closed) {
-                keeper.heard(voter, ask());
+                Answer answer = ask();
+                if (answer == null) {
+                    keeper.heard(voter, null);
+                } else {
+                    keeper.heard(voter, answer.report(), answer.isMutual());
+                }
                 boolean settled = afterAnswer.getAsBoolean();
                 long sinceHurried = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - hurriedAtNanos);
                 boolean urgent = sinceHurried < URGENT_FOR_MILLIS;
@@ -52,7 +73,12 @@ final class Surveyor implements AutoCloseable {
         return gone;
     }
 
-    private @Nullable Report ask() {
+    /** Whether it was that start of a voter which last answered at this one's address. */
+    boolean hasFound(long boot) {
+        return latest instanceof Report report && report.boot() == boot;
+    }
+
+    private @Nullable Answer ask() {
         try {
             Frame reply = links.call(
                     keeper.request(Frame.Kind.SURVEY, voter, keeper.founders().encode()));
@@ -61,7 +87,9 @@ final class Surveyor implements AutoCloseable {
                 return null;
             }
             keeper.stamps().saw(voter, reply.token());
-            return Report.decode(reply.body());
+            Answer answer = Answer.decode(reply.body());
+            latest = answer.report();
+            return answer;
         } catch (IOException | RuntimeException e) {
             gone = e instanceof ConnectException;
             return null;

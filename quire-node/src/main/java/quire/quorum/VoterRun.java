@@ -79,7 +79,8 @@ final class VoterRun implements AutoCloseable {
     }
 
     Frame answer(Frame request) {
-        if (request.to() != nodeId || !surveyors.containsKey(request.from())) {
+        Surveyor surveyor = surveyors.get(request.from());
+        if (request.to() != nodeId || surveyor == null) {
             return request.refusal();
         }
         if (request.kind() != Frame.Kind.SURVEY) {
@@ -89,10 +90,19 @@ final class VoterRun implements AutoCloseable {
         if (keeper.founders().contradict(Founders.decode(request.body()))) {
             return request.refusal();
         }
-        if (keeper.stamps().surveyedBy(request.from(), request.token())) {
+        // Another cluster's voter counts nothing of ours, and mustn't pass for a new start of its namesake each time.
+        boolean isForeign = request.clusterId() != Report.NO_CLUSTER
+                && clusterId() != Report.NO_CLUSTER
+                && request.clusterId() != clusterId();
+        if (!isForeign && keeper.stamps().surveyedBy(request.from(), request.token())) {
             hurry();
         }
-        return keeper.reply(Frame.Kind.ANSWER, request.from(), report().encode());
+        var answer = new Surveyor.Answer(report(), surveyor.hasFound(request.token()));
+        return keeper.reply(Frame.Kind.ANSWER, request.from(), answer.encode());
+    }
+
+    long clusterId() {
+        return keeper.clusterId();
     }
 
     /** Another voter has come or gone. */

@@ -60,6 +60,11 @@ final class Voters implements AutoCloseable {
         return switchboard;
     }
 
+    /** As when a lost voter's address is given to another cluster's. Call before starting that one. */
+    void takeAddress(int id, Voters from) {
+        ports[id - 1] = from.ports[id - 1];
+    }
+
     void padSnapshots(int bytes) {
         snapshotPadding = bytes;
     }

@@ -8,7 +8,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
@@ -128,9 +127,9 @@ class UsageTest {
         assertThat(usage.exitCode()).isEqualTo(1);
     }
 
+    /** Joining is for good, so a node that joins its own cluster in the end has joined no other. */
     @Test
-    @ExpectedToFail("a node with an empty disk joins whichever cluster's controllers dial it")
-    void aBlankNodeAtALostOnesAddressDoesNotJoinAClusterThatItWasNotToldOf() throws InterruptedException {
+    void aBlankNodeAtALostOnesAddressDoesNotJoinAClusterThatItWasNotToldOf() throws IOException {
         NodeProcess lost = cluster.addNode();
         lost.awaitReady();
         lost.kill();
@@ -140,12 +139,30 @@ class UsageTest {
             stranger.kill();
             stranger.moveTo(lost.port());
             stranger.start();
+            Await.until(
+                    "it runs",
+                    Duration.ofMinutes(1),
+                    () -> stranger.get("/health/live").statusCode() == 200);
 
-            for (int tenths = 0; tenths < 600; tenths++) {
+            for (int tenths = 0; tenths < 50; tenths++) {
                 assertThat(stranger.isReady()).isFalse();
-                Thread.sleep(100);
+                Await.sleep(Duration.ofMillis(100));
             }
+            Result usage = cluster.quire("tenant", "usage", "shop");
+            assertThat(usage.err()).contains("Node 4 doesn't answer");
+            assertThat(usage.exitCode()).isEqualTo(1);
+
+            other.startStopped();
+            other.awaitReady();
+            assertThat(clusterOf(stranger)).isEqualTo(clusterOf(other.node(1))).isNotEqualTo(clusterOf(cluster.node(1)));
         }
+    }
+
+    private static String clusterOf(NodeProcess node) throws IOException {
+        return new ObjectMapper()
+                .readTree(node.get("/api/cluster").body())
+                .at("/clusterId")
+                .asText();
     }
 
     @Test
@@ -166,6 +183,15 @@ class UsageTest {
 
             assertThat(usage.err()).contains("Node 4 doesn't answer");
             assertThat(usage.exitCode()).isEqualTo(1);
+
+            // Nor while only its disk says whose it is.
+            other.killAll();
+            stranger.start();
+            Await.until(
+                    "it runs",
+                    Duration.ofMinutes(1),
+                    () -> stranger.get("/health/live").statusCode() == 200);
+            assertThat(cluster.quire("tenant", "usage", "shop").err()).contains("Node 4 doesn't answer");
         }
     }
 

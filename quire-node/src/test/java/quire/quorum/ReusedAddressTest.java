@@ -1,0 +1,69 @@
+package quire.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.quorum.Voters.staysTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Another cluster's voter has the id and the address of one of ours. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReusedAddressTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aBlankStrangerVouchesForNoRestartedVoterAndJoinsOnlyItsOwn() throws IOException {
+        try (Voters ours = new Voters(root.resolve("ours"), 3);
+                Voters theirs = new Voters(root.resolve("theirs"), 3)) {
+            long clusterId = ours.ledger(ours.found()).clusterId;
+            ours.stop(1, 3);
+            theirs.takeAddress(3, ours);
+            theirs.start(3);
+
+            ours.start(1);
+
+            ours.await("a reason", () -> ours.status(1).waitingFor().startsWith("waiting for controller 3:"));
+            staysTrue("it waits", () -> !ours.status(1).mayVote());
+            ours.stop(1, 2);
+            theirs.start(1, 2);
+            theirs.commit("first");
+            theirs.awaitAgreement();
+            assertThat(theirs.quorum(3).clusterId()).isNotZero().isNotEqualTo(clusterId);
+        }
+    }
+
+    @Test
+    void norDoesItHelpToFoundACluster() throws IOException {
+        try (Voters ours = new Voters(root.resolve("ours"), 3);
+                Voters theirs = new Voters(root.resolve("theirs"), 3)) {
+            theirs.takeAddress(3, ours);
+            theirs.start(3);
+
+            ours.start(1, 2);
+
+            ours.await("a reason", () -> ours.status(1).waitingFor().startsWith("waiting for controller 3:"));
+            staysTrue("none is founded", () -> ours.quorum(1).clusterId() == 0);
+        }
+    }
+
+    @Test
+    void blankVotersDoNotJoinTheClusterOfOneStranger() throws IOException {
+        try (Voters ours = new Voters(root.resolve("ours"), 3);
+                Voters theirs = new Voters(root.resolve("theirs"), 3)) {
+            theirs.takeAddress(3, ours);
+            theirs.found();
+
+            ours.start(1, 2);
+
+            ours.await("a reason", () -> ours.status(1).waitingFor().startsWith("waiting for controller 3:"));
+            staysTrue(
+                    "they join none",
+                    () -> ours.quorum(1).clusterId() == 0 && ours.quorum(2).clusterId() == 0);
+        }
+    }
+}
