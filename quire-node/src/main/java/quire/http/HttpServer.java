@@ -50,9 +50,7 @@ public final class HttpServer implements AutoCloseable {
                     loop,
                     channel -> channel.pipeline()
                             .addLast(new FirstRequestDecoder(), new HttpResponseEncoder())
-                            .addLast(
-                                    new HttpObjectAggregator(MAX_BODY_BYTES),
-                                    new Exchange(node, routes, doorkeeper)));
+                            .addLast(new HttpObjectAggregator(MAX_BODY_BYTES), new Exchange(node, routes, doorkeeper)));
         } catch (IOException e) {
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             throw new IOException("can't listen for HTTP on " + bindHost + ":" + number + ": " + e.getMessage(), e);

@@ -33,8 +33,8 @@ class BlankNodeTest {
 
     @AfterEach
     void stopAll() {
-        peers.forEach(
-                peer -> peer.loop.parent().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly());
+        peers.forEach(peer ->
+                peer.loop.parent().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly());
     }
 
     @Test
@@ -79,7 +79,9 @@ class BlankNodeTest {
         two.votersClusterId = OURS;
 
         await(() -> one.heard.equals(Set.of(two.self, blank.self)));
-        assertThat(two.calledBy).as("callers that would make its disk count as lost").isEmpty();
+        assertThat(two.calledBy)
+                .as("callers that would make its disk count as lost")
+                .isEmpty();
     }
 
     @Test

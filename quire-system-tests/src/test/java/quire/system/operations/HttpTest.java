@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,12 +57,15 @@ class HttpTest {
     void theAlertsAndTheDashboardAskOnlyForMetricsThatExist() throws IOException {
         String queries =
                 Files.readString(DEPLOY.resolve("alerts.yml")) + Files.readString(DEPLOY.resolve("grafana.json"));
+        // A tenant counts for only two seconds, so the next scrape may lack it again.
+        var scraped = new AtomicReference<String>("");
         Await.until("a tenant counts as busy", Duration.ofSeconds(60), () -> {
             CLUSTER.quireWithInput("x".repeat(10_000), "produce", "acme.wide").checked();
-            return allMetrics().contains("quire_tenant_");
+            scraped.set(allMetrics());
+            return String.valueOf(scraped.get()).contains("quire_tenant_");
         });
 
-        assertThat(names(allMetrics())).containsAll(names(queries));
+        assertThat(names(String.valueOf(scraped.get()))).containsAll(names(queries));
     }
 
     @Test

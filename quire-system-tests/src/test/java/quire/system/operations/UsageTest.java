@@ -154,7 +154,9 @@ class UsageTest {
 
             other.startStopped();
             other.awaitReady();
-            assertThat(clusterOf(stranger)).isEqualTo(clusterOf(other.node(1))).isNotEqualTo(clusterOf(cluster.node(1)));
+            assertThat(clusterOf(stranger))
+                    .isEqualTo(clusterOf(other.node(1)))
+                    .isNotEqualTo(clusterOf(cluster.node(1)));
         }
     }
 
