@@ -30,7 +30,7 @@ deleted batch could time out instead of being confirmed.
 
 **Cost.**
 - 64 to 160 bytes on disk for each forgotten producer, and 120 for each partition that an entry takes some from. An archive takes as much memory as a written partition.
-- What an open piece's archive holds beyond [its allowance](refused-for-an-archive.md) counts toward `stored-bytes`, though usage doesn't show it. Earlier pieces' archives count only when disks are scarce.
+- A partition whose open piece's archive is beyond [its allowance](refused-for-an-archive.md) takes on producers slowly. Earlier pieces' archives count only when disks are scarce.
 - While no replica of an earlier journal can be read, the producers that may be in its archive wait. That used to end when the messages there were deleted, and now ends up to a day later.
 - kafkajs, and a producer with old timestamps, wait for all the stretches that may hold them to be read, with no limit but their size.
 - A move of a partition with over 8,192 producers takes a tick and a commit more. A full journal keeps its silent producers until it has room (`ProducerArchiveTest.aSilentProducersRow…`).

@@ -11,6 +11,7 @@ import quire.model.ForgottenStretch;
 import quire.model.Handoff;
 import quire.model.Messages;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.Route;
 
 /**
@@ -101,6 +102,16 @@ public final class Sequencer {
         // Once a batch is in, those before it never will be, and librdkafka reports them as delivered.
         boolean isOldest = Batches.baseSequence(batch) == 0 || (mayStartAnywhere && sender.hasGoneBack());
         return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
+    }
+
+    /** The size of the archive that the batch would one day add a row to, or 0 if it brings the table no new one. */
+    public long archiveBytesIfNewProducer(long partitionId, byte[] batch) {
+        long producerId = Batches.producerId(batch);
+        return producerId >= 0
+                        && committed.partition(PieceIds.archiveOf(partitionId)) instanceof Partition archive
+                        && historyOf(new ProducerKey(partitionId, producerId)) == null
+                ? archive.retainedBytes()
+                : 0;
     }
 
     private @Nullable Verdict judgeIfNotNext(long partitionId, byte[] batch, ProducerHistory history, Sender sender) {

@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
+import quire.broker.capacity.ArchivePace;
 import quire.broker.capacity.QuietReserve;
 import quire.broker.capacity.StoredBytesCensus;
 import quire.broker.capacity.StoredBytesQuota;
@@ -25,6 +26,7 @@ public final class SpaceAdmission {
     private final StoredBytesCensus census;
     private final StoredBytesQuota quota;
     private final QuietReserve reserve;
+    private final ArchivePace pace;
     private final Supplier<CompletableFuture<Boolean>> sync;
 
     /**
@@ -48,7 +50,18 @@ public final class SpaceAdmission {
         this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
         this.quota = new StoredBytesQuota(cluster, local, census);
         this.reserve = new QuietReserve(new TenantBytes(cluster.catalog(), inSync));
+        this.pace = new ArchivePace(cluster);
         this.sync = sync;
+    }
+
+    /**
+     * Whether the write must wait before it is judged, and its tenant's later ones behind it. That spares their producers an error,
+     * after which some would reorder or repeat messages.
+     *
+     * @param archiveBytes see {@code Sequencer.archiveBytesIfNewProducer}
+     */
+    boolean holdsBack(ProducedBatch write, long archiveBytes) {
+        return pace.holdsBack(write.topic().tenant(), archiveBytes);
     }
 
     /** @param headroom of the journal's disks */
@@ -76,7 +89,8 @@ public final class SpaceAdmission {
         return sync.get();
     }
 
-    void charge(ProducedBatch write, int journal) {
+    void charge(ProducedBatch write, int journal, long archiveBytes) {
+        pace.charge(write.topic().tenant(), archiveBytes);
         quota.charge(write.topic().tenant(), write.batch().length);
         reserve.charge(write.topic().tenant(), journal, write.batch().length);
     }
@@ -96,5 +110,6 @@ public final class SpaceAdmission {
         census.tick();
         quota.tick();
         reserve.tick();
+        pace.tick();
     }
 }

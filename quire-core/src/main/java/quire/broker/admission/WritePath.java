@@ -58,10 +58,7 @@ public final class WritePath {
     public void submit(ProducedBatch write) {
         if (log.isStuck()) {
             write.refuse(Outcome.UNAVAILABLE, telemetry);
-        } else if (log.isOpen()
-                && waiting.isEmpty()
-                && inFlight.hasRoom()
-                && inFlight.hasRoomFor(write.topic().tenant())) {
+        } else if (log.isOpen() && waiting.isEmpty() && inFlight.hasRoom() && mayGo(write)) {
             admit(write);
         } else {
             waiting.add(write.topic().tenant(), write, write.cost());
@@ -72,6 +69,23 @@ public final class WritePath {
         return !waiting.isEmpty();
     }
 
+    /** Not those that are held back on their tenant's account, or it could make the journal look stuck. */
+    public boolean hasWaitingForJournal() {
+        return hasWaiting() && waiting.isAnyNext(write -> !isHeldBack(write));
+    }
+
+    private boolean mayGo(ProducedBatch write) {
+        return inFlight.hasRoomFor(write.topic().tenant()) && !isHeldBack(write);
+    }
+
+    private boolean isHeldBack(ProducedBatch write) {
+        return spaceAdmission.holdsBack(write, archiveBytes(write));
+    }
+
+    private long archiveBytes(ProducedBatch write) {
+        return sequencer.archiveBytesIfNewProducer(write.pieceId(), write.batch());
+    }
+
     /** Gives up, in order, the waiting writes of a partition that has been routed away. */
     public List<ProducedBatch> withdraw(String tenant, long partitionId) {
         return waiting.removeIf(tenant, write -> write.route().partitionId() == partitionId);
@@ -79,7 +93,7 @@ public final class WritePath {
 
     public void admitWaiting() {
         ProducedBatch write;
-        while (!waiting.isEmpty() && inFlight.hasRoom() && (write = waiting.poll(inFlight::hasRoomFor)) != null) {
+        while (!waiting.isEmpty() && inFlight.hasRoom() && (write = waiting.pollByNext(this::mayGo)) != null) {
             admit(write);
         }
     }
@@ -149,7 +163,7 @@ public final class WritePath {
             write.refuse(Outcome.UNEXPECTED_OFFSET, telemetry);
             return;
         }
-        spaceAdmission.charge(write, journalId);
+        spaceAdmission.charge(write, journalId, archiveBytes(write));
         if (sequencer.restorationFor(write.pieceId(), write.batch(), sender, log.isArchiving())
                 instanceof Payload.RestoreProducer restored) {
             sequencer.appended(log.leader().append(restored), restored);

@@ -29,6 +29,7 @@ public final class StoredBytesQuota {
     }
 
     private static final class Estimate {
+        long limit;
         long countedBytes;
         long admittedSince;
         long countedTick = NEVER;
@@ -63,6 +64,11 @@ public final class StoredBytesQuota {
             return Verdict.FITS;
         }
         Estimate estimate = estimates.computeIfAbsent(tenant, _ -> new Estimate());
+        if (estimate.limit != limit) {
+            // Only an operator can end a rest like this.
+            estimate.limit = limit;
+            estimate.restTicks = 0;
+        }
         if (!estimate.counting && tick - estimate.countedTick >= estimate.restTicks && isDue(estimate, bytes, limit)) {
             recount(tenant, estimate, limit - bytes);
         }

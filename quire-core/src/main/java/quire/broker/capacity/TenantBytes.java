@@ -21,12 +21,6 @@ public final class TenantBytes {
     private static final int LOOKUPS_PER_TICK_OF_REST = 200;
     private static final int LONGEST_REST_TICKS = 10 * Ticks.PER_SECOND;
 
-    /** For all of a tenant's partitions together, whatever its quota. It is about a billion producers. */
-    private static final long FREE_ARCHIVE_BYTES = 100L << 30;
-
-    /** Not worth counting the tenant's partitions for. */
-    private static final long SMALL_ARCHIVE_BYTES = 1 << 20;
-
     /** Beyond so many uncommitted entries, it is cheaper to ask the leader than to look through them. */
     private static final int MOST_ENTRIES_TO_LOOK_AT = 32;
 
@@ -72,7 +66,7 @@ public final class TenantBytes {
                 Route route = catalog.routeOf(topic, index);
                 JournalState state = inSync.apply(route.journal());
                 if (state != null && state.partition(route.pieceId()) instanceof Partition piece) {
-                    bytes += piece.retainedBytesWithHistory() + chargeForArchive(state, piece.id());
+                    bytes += piece.retainedBytesWithHistory();
                 } else if (state == null || route.hasMoved()) {
                     uncounted.add(route);
                 }
@@ -87,7 +81,7 @@ public final class TenantBytes {
             return 0;
         }
         return state.partition(pieceId) instanceof Partition piece
-                ? piece.retainedBytesWithHistory() + chargeForArchive(state, pieceId)
+                ? piece.retainedBytesWithHistory()
                 : StoredBytes.ABSENT;
     }
 
@@ -116,21 +110,6 @@ public final class TenantBytes {
         return inSync.apply(journal) instanceof JournalState state
                 ? bytesOf(state, pieceId) + bytesOf(state, PieceIds.archiveOf(pieceId))
                 : 0;
-    }
-
-    /**
-     * A tenant can neither see nor trim an archive, so it has an allowance of its own, which its partitions share evenly. Without
-     * any limit, one that starts a producer for each batch could fill the disks.
-     */
-    private long chargeForArchive(JournalState state, long pieceId) {
-        long bytes = bytesOf(state, PieceIds.archiveOf(pieceId));
-        if (bytes < SMALL_ARCHIVE_BYTES || !(catalog.topicOfPartition(pieceId) instanceof Topic topic)) {
-            return 0;
-        }
-        long partitions = catalog.topicsOf(topic.tenant()).stream()
-                .mapToLong(Topic::partitionCount)
-                .sum();
-        return Math.max(0, bytes - FREE_ARCHIVE_BYTES / Math.max(1, partitions));
     }
 
     private static long bytesOf(JournalState state, long id) {

@@ -122,7 +122,7 @@ public final class LeaderRole {
     }
 
     public void tick() {
-        log.tick(writes.hasWaiting());
+        log.tick(writes.hasWaitingForJournal());
         probe.tick();
         check.tick();
         if (log.isStuck()) {

@@ -65,6 +65,25 @@ public final class FairQueue<T> {
         return null;
     }
 
+    /** The same, judging each tenant by its next piece of work. */
+    @Nullable
+    public T pollByNext(Predicate<T> mayGo) {
+        return firstWhoseNext(mayGo) instanceof Line<T> line ? take(line) : null;
+    }
+
+    public boolean isAnyNext(Predicate<T> matches) {
+        return firstWhoseNext(matches) != null;
+    }
+
+    private @Nullable Line<T> firstWhoseNext(Predicate<T> matches) {
+        for (Line<T> line : byTurn) {
+            if (matches.test(line.items.element().value())) {
+                return line;
+            }
+        }
+        return null;
+    }
+
     /** Removes, in order, all the work of each tenant whose next piece matches. */
     public List<T> dropLines(Predicate<T> isOverdue) {
         List<T> dropped = new ArrayList<>();

@@ -129,16 +129,37 @@ class ProducerArchiveTest {
         assertThat(writeBesideALargeArchive()).isEqualTo(Outcome.OK);
     }
 
+    /** Each of three nodes takes on 69 of them a tick. */
     @Test
-    void aTenantThatNeverStopsStartingProducersMeetsItsQuota() {
-        shrinkEachPartitionsAllowance();
+    void aTenantThatNeverStopsStartingProducersIsSlowedButNotRefused() {
+        startProducers(100, 20_000);
+        assertThat(startedInASecond(30_000)).isEqualTo(1200);
 
-        assertThat(writeBesideALargeArchive()).isEqualTo(Outcome.OVER_QUOTA);
+        shrinkEachPartitionsAllowance();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(startedInASecond(40_000)).isBetween(600L, 11 * 69L);
     }
 
-    /** This and the test before can both pass only if such a tenant is held back by something other than this quota. */
+    private long startedInASecond(int firstId) {
+        SimulatedPartition neighbour = cluster.createTopic("other.t" + firstId, 6, Map.of()).stream()
+                .filter(partition -> partition.journal() == orders.journal())
+                .findFirst()
+                .orElseThrow();
+        List<Attempt> firsts = IntStream.range(firstId, firstId + 1200)
+                .mapToObj(id -> orders.produce(Content.idempotent("hello", id, 0)))
+                .toList();
+        Attempt behindThem = neighbour.produce(batch(0));
+        cluster.runFor(ofSeconds(1));
+        long started = firsts.stream().filter(Attempt::isAnswered).count();
+
+        assertThat(behindThem.isAnswered()).isTrue();
+        behindThem.awaitAcknowledged();
+        assertThat(firsts).map(Attempt::awaitAcknowledged).isSorted();
+        return started;
+    }
+
     @Test
-    @ExpectedToFail("an archive beyond its allowance counts toward the quota")
     void notEvenSuchATenantIsRefusedWhileItsMessagesAreWithinItsQuota() {
         shrinkEachPartitionsAllowance();
 
