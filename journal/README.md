@@ -222,6 +222,11 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [usage-across-restarts](usage-across-restarts.md): usage for billing was lost at every restart
 - [a-deleted-tenants-last-bill](a-deleted-tenants-last-bill.md): a restart erased the usage of deleted tenants
 - [usage-on-an-old-disk](usage-on-an-old-disk.md): a node on an old copy of its disk overwrote the usage that its keepers had
+- [each-run-counts-usage-apart](each-run-counts-usage-apart.md): each start while a node was away left a share of usage for good
+- [usage-of-a-brief-run-on-an-old-disk](usage-of-a-brief-run-on-an-old-disk.md): a node killed soon after a start on an old disk lost what it had saved
+- [usage-billed-twice-from-an-early-copy](usage-billed-twice-from-an-early-copy.md): a restored disk had counts that had been moved to another share
+- [usage-uncopied-on-a-full-disk](usage-uncopied-on-a-full-disk.md): a start on a full disk, with a node away, left new counts without a copy
+- [usage-of-a-name-without-a-tenant](usage-of-a-name-without-a-tenant.md): it was forgotten with the name's last topic
 - [usage-on-a-lost-disk](usage-on-a-lost-disk.md): a lost disk or a retired node took its share of the usage for billing
 - [commands-that-failed-quietly](commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else
 - [a-dry-run-over-its-quota](a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused

@@ -4,11 +4,10 @@
 
 **Cause.** Accounts and shares forgot deleted tenants whenever their rows had doubled, counting from 64 in every run. Nothing asked whether the totals had been read. The tests of last bills had too few tenants to get there.
 
-**Fix.** Totals stay for as long as their name has a row in the catalog, and a deleted tenant's row stays for good (`Accounts.isGone`). They still go when the name is given to another tenant, who must inherit nothing.
+**Fix.** A deleted tenant's totals stay for good, as its row in the catalog does. They go only when the name is given to another tenant, who must inherit nothing.
 
 **Test.** `UsageCopiesTest.aDeletedTenantsLastBillOutlasts…`
 
 **Cost.** Each deleted tenant keeps its account on the nodes that it used, about 50 bytes in each of their shares, and its line in `quire tenant usage`.
 
-**Still open** (`.soDoesThatOfAName…`). Topics can be used under a name that no tenant has, and its totals are still forgotten once it has no topic. Nothing in the catalog bounds such names, and without logins any client can make
-them, so keeping them all would let it fill every node's memory (`QuotaTest.theAccountsOfTenantsThatAreGoneDoNotPileUp`).
+So do [those of a name that was never a tenant's](usage-of-a-name-without-a-tenant.md).

@@ -3,10 +3,8 @@ package quire.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import quire.http.Bill;
 import quire.http.ClusterReport;
 import quire.http.TenantClient;
 import quire.http.TenantReport.NodeUsage;
-import quire.http.TenantReport.Share;
-import quire.kafka.quota.Totals;
 import quire.kafka.quota.Usage;
 
 @Command(
@@ -39,9 +36,6 @@ final class TenantUsageCommand implements Callable<Integer> {
 
     @Mixin
     Output output;
-
-    /** Each is counted once, however many nodes have a copy. */
-    private record Counter(int node, long sinceMillis, String tenant) {}
 
     private final SortedMap<String, Usage> totals = new TreeMap<>();
     private final List<String> gaps = new ArrayList<>();
@@ -82,25 +76,17 @@ final class TenantUsageCommand implements Callable<Integer> {
         totals.merge(usage.tenant(), usage, Usage::plus);
     }
 
-    private static void note(Share share, Map<Counter, Totals> latest) {
-        for (Totals each : share.tenants()) {
-            latest.merge(new Counter(share.node(), share.sinceMillis(), each.tenant()), each, Totals::max);
-        }
-    }
-
     /** Returns whether every partition was sized once. */
     private boolean addUp(ClusterReport cluster) {
         totals.clear();
         gaps.clear();
         Set<String> placements = new HashSet<>();
-        Map<Counter, Totals> latest = new HashMap<>();
+        var bill = new Bill();
         for (ClusterReport.Node node : cluster.nodes()) {
             try {
                 NodeUsage share = new TenantClient(api.of(node.id(), node.address())).usage(tenant);
                 share.tenants().forEach(usage -> add(usage.withoutTraffic()));
-                List<Totals> own = share.tenants().stream().map(Usage::traffic).toList();
-                note(new Share(share.node(), share.sinceMillis(), own), latest);
-                share.kept().forEach(copy -> note(copy, latest));
+                share.shares().forEach(bill::add);
                 placements.add(share.placement());
                 if (share.sinceMillis() == 0) {
                     gaps.add("Node " + node.id()
@@ -111,7 +97,7 @@ final class TenantUsageCommand implements Callable<Integer> {
                         + " doesn't answer, so its share is missing, but for what others have copied.");
             }
         }
-        latest.values().forEach(each -> add(Usage.of(each)));
+        bill.items().forEach(each -> add(Usage.of(each)));
         boolean sized = placements.size() <= 1
                 && !placements.contains("")
                 && totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)

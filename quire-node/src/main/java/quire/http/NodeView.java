@@ -71,14 +71,14 @@ public interface NodeView {
     /** Like {@link #saveUsage}, but whether they would outlast the loss of this node's disk. */
     boolean copyUsage();
 
-    /** What it keeps of any node's totals, for one tenant or for all. It may wait too. */
+    /** The other shares that it keeps, for one tenant or for all. It may wait too. */
     List<TenantReport.Share> usageShares(@Nullable String tenant);
 
     /** Whether it is being decommissioned, and other nodes have all the totals that it counted or kept. */
     boolean hasHandedOverUsage();
 
-    /** When its own totals began from zero. */
-    long usageSinceMillis();
+    /** What it has counted on this disk, for one tenant or for all. */
+    TenantReport.Share ownUsage(@Nullable String tenant);
 
     KafkaStats clients();
 

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,29 +44,33 @@ record TenantRoutes(NodeView node, Orders orders) {
     }
 
     Response usage(Request request) {
-        long sinceMillis = node.usageSinceMillis();
-        String placement = placement(request);
-        List<Usage> usage = request.has("tenant")
-                ? List.of(node.accounts().usage(request.text("tenant")))
-                : node.accounts().usage();
-        boolean stoodStill = placement.equals(placement(request));
+        String tenant = request.has("tenant") ? request.text("tenant") : null;
+        String placement = placement(node.broker().cluster(), tenant);
+        SortedMap<String, Usage> usage = new TreeMap<>();
+        (tenant == null ? node.accounts().usage() : List.of(node.accounts().usage(tenant)))
+                .forEach(each -> usage.put(each.tenant(), each.withoutTraffic()));
+        boolean stoodStill = placement.equals(placement(node.broker().cluster(), tenant));
+        TenantReport.Share own = node.ownUsage(tenant);
+        own.tenants().forEach(totals -> usage.merge(totals.tenant(), Usage.of(totals), Usage::plus));
         // So that no total falls below what was once reported. A full disk is just when an operator asks, so it is no
         // refusal.
         boolean saved = node.saveUsage();
         boolean copied = node.copyUsage();
-        if (node.usageSinceMillis() != sinceMillis) {
-            // This run's counts have just become a share of their own, and would be added up twice.
+        List<TenantReport.Share> kept = node.usageShares(tenant);
+        if (own.sinceMillis() == 0 && node.ownUsage(tenant).sinceMillis() != 0) {
+            // Its earlier totals have just been read, and this run's counts would be added up under both times.
             return usage(request);
         }
-        List<TenantReport.Share> kept = node.usageShares(request.has("tenant") ? request.text("tenant") : null).stream()
-                .filter(share -> share.node() != node.broker().nodeId() || share.sinceMillis() != sinceMillis)
-                .toList();
         return Response.json(new TenantReport.NodeUsage(
-                node.broker().nodeId(), sinceMillis, saved, usage, stoodStill ? placement : "", copied, kept));
-    }
-
-    private String placement(Request request) {
-        return placement(node.broker().cluster(), request.has("tenant") ? request.text("tenant") : null);
+                own.node(),
+                own.sinceMillis(),
+                saved,
+                List.copyOf(usage.values()),
+                stoodStill ? placement : "",
+                copied,
+                kept,
+                own.runs(),
+                own.folded()));
     }
 
     /** For all tenants it leaves new topics out, or it would never stand still in a large cluster. */

@@ -87,8 +87,7 @@ public final class Node implements NodeView {
         this.kafka = KafkaServer.start(
                 kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), groups.omissions(), tls);
         this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
-        this.usageCopies =
-                new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis, usage::beginShare);
+        this.usageCopies = new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage);
         Path store = config.data().resolve("store");
         this.diskTrial = DiskTrial.of(voter == null ? List.of(store) : List.of(store, config.voterFolder()));
         this.http = new HttpServer(
@@ -296,8 +295,8 @@ public final class Node implements NodeView {
     }
 
     @Override
-    public long usageSinceMillis() {
-        return usage.sinceMillis();
+    public TenantReport.Share ownUsage(@Nullable String tenant) {
+        return usage.report(config.id(), tenant);
     }
 
     @Override

@@ -18,8 +18,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,10 +26,11 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.http.TenantReport;
 import quire.kafka.quota.Accounts;
-import quire.kafka.quota.Totals;
+import quire.kafka.quota.Tally;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.JournalRow;
+import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.node.UsageShare.Id;
@@ -52,33 +52,25 @@ final class UsageCopies {
     private final Path data;
     private final Broker broker;
     private final Accounts accounts;
-    private final LongSupplier sinceMillis;
-    private final BooleanSupplier beginShare;
+    private final UsageKeeper own;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("usage-copies").daemon().factory(), new DiscardPolicy());
     private final AtomicInteger waiting = new AtomicInteger();
     private final Map<Id, UsageShare> shares = new HashMap<>();
     private final Map<Id, Map<Integer, UsageFeed>> feeds = new HashMap<>();
-    private final Set<Integer> recalledFrom = new HashSet<>();
+    private final Set<Member> unheard = new HashSet<>();
+    private Set<Member> asked = Set.of();
     private CompletableFuture<Void> recalling = completedFuture(null);
     private boolean isListed;
-
-    /** Whether no other node has counts in this one's share that it lacks. Until then, it gives them none. */
-    private volatile boolean hasRecalled;
-
+    private boolean hasFolded;
     private long seconds;
     private volatile boolean hasHandedOver;
 
-    /**
-     * @param sinceMillis of this node's own totals, or 0 while they can't be read
-     * @param beginShare as {@link UsageKeeper#beginShare}
-     */
-    UsageCopies(Path data, Broker broker, Accounts accounts, LongSupplier sinceMillis, BooleanSupplier beginShare) {
-        this.beginShare = beginShare;
+    UsageCopies(Path data, Broker broker, Accounts accounts, UsageKeeper own) {
         this.data = data;
         this.broker = broker;
         this.accounts = accounts;
-        this.sinceMillis = sinceMillis;
+        this.own = own;
     }
 
     void start() {
@@ -88,16 +80,9 @@ final class UsageCopies {
 
     /** Blocks, but not for long. Returns whether another node has saved all that was counted before the call. */
     boolean copy() {
-        boolean copied = beginRound()
+        return beginRound()
                 .completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();
-        if (!hasRecalled) {
-            // Counts that are reported in one share must not turn up in another.
-            CompletableFuture.runAsync(this::beginShareIfInDoubt, thread)
-                    .completeOnTimeout(null, PATIENCE_SECONDS, TimeUnit.SECONDS)
-                    .join();
-        }
-        return copied;
     }
 
     CompletableFuture<Boolean> beginRound() {
@@ -109,12 +94,13 @@ final class UsageCopies {
         return hasHandedOver;
     }
 
-    /** Blocks, and fails if the disk keeps it waiting. The tenant is null for all. */
+    /** All but the node's own. Blocks, and fails if the disk keeps it waiting. The tenant is null for all. */
     List<TenantReport.Share> held(@Nullable String tenant) {
         return CompletableFuture.supplyAsync(
                         () -> readAll()
                                 ? shares.values().stream()
-                                        .map(share -> report(share, tenant))
+                                        .filter(share -> !isOwn(share))
+                                        .map(share -> share.ledger.report(share.id, tenant))
                                         .toList()
                                 : List.<TenantReport.Share>of(),
                         thread)
@@ -127,14 +113,6 @@ final class UsageCopies {
         thread.shutdown();
     }
 
-    private TenantReport.Share report(UsageShare share, @Nullable String tenant) {
-        Stream<Totals> rows = tenant == null ? share.all().stream() : Stream.ofNullable(share.get(tenant));
-        return new TenantReport.Share(
-                share.id.node(),
-                share.id.sinceMillis(),
-                rows.filter(totals -> !accounts.isSuperseded(totals)).toList());
-    }
-
     /** Returns false until the node knows its cluster, and the tenants whose rows it would judge. */
     private boolean readAll() {
         if (!isListed && broker.servingState().admitsClients()) {
@@ -145,13 +123,27 @@ final class UsageCopies {
                 LOG.warn("Could not look for copies of the tenants' usage: {}", e.toString());
             }
         }
+        Id ownId = ownId();
+        if (isListed && ownId.sinceMillis() != 0 && !isOwn(share(ownId))) {
+            // It may have been held as any other, until the node could read which is its own.
+            shares.put(
+                    ownId,
+                    new UsageShare(ownId, data, own.ledger, broker.cluster().clusterId()));
+            feeds.remove(ownId);
+        }
         shares.values().forEach(UsageShare::read);
         return isListed;
     }
 
     private UsageShare share(Id id) {
         return shares.computeIfAbsent(
-                id, _ -> new UsageShare(id, data, accounts, broker.cluster().clusterId()));
+                id,
+                _ -> new UsageShare(
+                        id, data, new UsageLedger(accounts), broker.cluster().clusterId()));
+    }
+
+    private boolean isOwn(UsageShare share) {
+        return share.ledger.equals(own.ledger);
     }
 
     private CompletableFuture<byte[]> receive(byte[] message) {
@@ -162,30 +154,38 @@ final class UsageCopies {
         return CompletableFuture.supplyAsync(() -> keep(new ByteReader(message)), thread);
     }
 
-    /** A message without rows asks for those that are kept here. */
+    /** A message without changes asks for all that is kept here. */
     private byte[] keep(ByteReader in) {
         waiting.decrementAndGet();
         var id = new Id(in.int32(), in.int64());
-        List<Totals> received = in.structs(Totals::read);
-        if (received.isEmpty() && readAll() && !shares.containsKey(id)) {
-            return new ByteWriter().structs(received, Totals::write).toArray();
+        Tally received = Tally.read(in);
+        // The changes follow those that an earlier run confirmed, perhaps on another disk.
+        if (!readAll() || !isThisRun(in.int64())) {
+            throw new IllegalStateException("not the run that was meant");
         }
-        if (!readAll() || !share(id).keep(received)) {
+        boolean isQuestion = received.equals(Tally.EMPTY);
+        Tally answer = Tally.EMPTY;
+        if (isQuestion && shares.get(id) instanceof UsageShare share) {
+            if (!share.read()) {
+                throw new IllegalStateException("not read");
+            }
+            answer = share.ledger.changedAfter(0).tally();
+        } else if (!isQuestion && !share(id).keep(received)) {
             throw new IllegalStateException("not saved");
         }
-        if (id.node() == broker.nodeId() && id.sinceMillis() == sinceMillis.getAsLong()) {
-            accounts.catchUp(share(id).all(), hasRecalled);
-        }
-        return new ByteWriter()
-                .structs(received.isEmpty() ? share(id).all() : List.of(), Totals::write)
-                .toArray();
+        return answer.write(new ByteWriter()).toArray();
+    }
+
+    private boolean isThisRun(long incarnation) {
+        return broker.cluster().topology().node(broker.nodeId()) instanceof NodeInfo self
+                && self.member().incarnation() == incarnation;
     }
 
     private void roundIfDue() {
         if (++seconds % ROUND_SECONDS == 0 || isLeaving() != hasHandedOver) {
             var _ = round();
-        } else if (mustRecall()) {
-            var _ = recall();
+        } else if (!hasFolded && readAll()) {
+            recall();
         }
     }
 
@@ -199,91 +199,75 @@ final class UsageCopies {
         if (!readAll()) {
             return completedFuture(false);
         }
-        if (!mustRecall()) {
-            return spreadAll();
+        recall();
+        return spreadAll();
+    }
+
+    private Id ownId() {
+        return new Id(broker.nodeId(), own.sinceMillis());
+    }
+
+    /**
+     * Folds the runs of its own share, once every other node has said what it keeps of that. Any of them may once have been a
+     * keeper. Nothing waits for this, since counts are as safe apart.
+     */
+    private void recall() {
+        if (hasFolded
+                || !recalling.isDone()
+                || !(shares.get(ownId()) instanceof UsageShare share)
+                || !isOwn(share)
+                || !share.read()) {
+            return;
         }
-        return recall().thenComposeAsync(
-                        _ -> {
-                            beginShareIfInDoubt();
-                            return spreadAll();
+        if (!asked.equals(otherMembers())) {
+            // One that has gone may have passed its copy to one that had answered already.
+            asked = otherMembers();
+            unheard.clear();
+            unheard.addAll(asked);
+        }
+        recalling = CompletableFuture.allOf(unheard.stream()
+                        .filter(member -> broker.cluster().topology().node(member.node()) instanceof NodeInfo node
+                                && node.isRunning())
+                        .map(member -> recallFrom(member, share.id))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRunAsync(
+                        () -> {
+                            if (unheard.isEmpty() && asked.equals(otherMembers())) {
+                                own.fold();
+                                hasFolded = true;
+                            }
                         },
                         thread);
     }
 
-    private Id ownId() {
-        return new Id(broker.nodeId(), sinceMillis.getAsLong());
-    }
-
-    private boolean mustRecall() {
-        return !hasRecalled && ownId().sinceMillis() != 0 && readAll();
-    }
-
-    /**
-     * This disk may be an old copy. Once another node had this run's counts, nobody could tell those from what it lacks, so all
-     * are asked first. Any of them may once have been a keeper.
-     */
-    private CompletableFuture<Void> recall() {
-        if (recalling.isDone()) {
-            UsageShare own = share(ownId());
-            recalling = CompletableFuture.allOf(unheard()
-                            .filter(NodeInfo::isRunning)
-                            .map(node -> recallFrom(node.id(), own))
-                            .toArray(CompletableFuture<?>[]::new))
-                    .thenRunAsync(
-                            () -> {
-                                if (mustRecall() && own.id.equals(ownId())) {
-                                    accounts.catchUp(own.all(), false);
-                                    hasRecalled = unheard().findAny().isEmpty();
-                                }
-                            },
-                            thread);
-        }
-        return recalling;
-    }
-
-    private CompletableFuture<Void> recallFrom(int node, UsageShare own) {
-        return broker.copyUsage(node, UsageFeed.message(own.id, List.of()))
+    private CompletableFuture<Void> recallFrom(Member member, Id id) {
+        return broker.copyUsage(member.node(), UsageFeed.message(id, Tally.EMPTY, member))
                 .thenAcceptAsync(
-                        answer -> answer.ifPresent(rows -> {
-                            new ByteReader(rows).structs(Totals::read).forEach(own::raise);
-                            recalledFrom.add(node);
+                        answer -> answer.ifPresent(kept -> {
+                            own.ledger.merge(Tally.read(new ByteReader(kept)));
+                            unheard.remove(member);
                         }),
                         thread);
     }
 
-    private Stream<NodeInfo> unheard() {
+    private Set<Member> otherMembers() {
         return broker.cluster().topology().nodes().values().stream()
-                .filter(node -> node.id() != broker.nodeId() && !recalledFrom.contains(node.id()));
-    }
-
-    /** New counts can't wait for a node that doesn't answer. In a share of their own, they overwrite nothing that it has. */
-    private void beginShareIfInDoubt() {
-        if (mustRecall() && accounts.hasCounted() && share(ownId()).keepForGood(accounts.inherited())) {
-            hasRecalled = beginShare.getAsBoolean();
-        }
+                .filter(node -> node.id() != broker.nodeId())
+                .map(NodeInfo::member)
+                .collect(Collectors.toSet());
     }
 
     private CompletableFuture<Boolean> spreadAll() {
-        Id ownId = ownId();
-        boolean hasOwn = hasRecalled && ownId.sinceMillis() != 0;
-        // What earlier runs counted overwrites nothing, and may have no other copy yet.
-        boolean isUnchanged = mustRecall() && !accounts.hasCounted();
-        if (hasOwn) {
-            accounts.catchUp(share(ownId).all(), true);
-            share(ownId).takeCounts();
-        } else if (isUnchanged) {
-            accounts.inherited().stream()
-                    .filter(totals -> !accounts.isGone(totals.tenant()))
-                    .forEach(share(ownId)::raise);
-        }
+        own.takeCounts();
+        boolean hasOwn = shares.values().stream().anyMatch(this::isOwn);
         boolean isLeaving = isLeaving();
         Topology topology = broker.cluster().topology();
         CompletableFuture<Boolean> copied = completedFuture(false);
-        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && (hasOwn || isUnchanged));
+        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && hasOwn);
         for (UsageShare share : shares.values()) {
             CompletableFuture<Integer> copies = spread(share, topology);
             handedOver = handedOver.thenCombine(copies, (others, count) -> others && count >= JournalRow.MIN_COPIES);
-            if ((hasOwn || isUnchanged) && share.id.equals(ownId)) {
+            if (isOwn(share)) {
                 copied = copies.thenApply(count -> count > 0);
             }
         }

@@ -2,18 +2,16 @@ package quire.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import quire.broker.Broker;
+import quire.kafka.quota.Tally;
 import quire.model.ByteWriter;
 import quire.model.Member;
-import quire.node.UsageShare.Row;
+import quire.node.UsageLedger.Changes;
 
 /** Sends one share to one run of a keeper, whose next run may have another disk. Only the given thread may call it. */
 final class UsageFeed {
-    private static final int ROWS_AT_ONCE = 5000;
-
     /** A keeper declines once merely because its metadata is a moment behind. */
     private static final int FAILURES_THAT_COUNT = 2;
 
@@ -32,11 +30,9 @@ final class UsageFeed {
         this.thread = thread;
     }
 
-    static byte[] message(UsageShare.Id id, List<Row> rows) {
-        return new ByteWriter()
-                .int32(id.node())
-                .int64(id.sinceMillis())
-                .structs(rows, (row, out) -> row.totals().write(out))
+    static byte[] message(UsageShare.Id id, Tally changes, Member keeper) {
+        return changes.write(new ByteWriter().int32(id.node()).int64(id.sinceMillis()))
+                .int64(keeper.incarnation())
                 .toArray();
     }
 
@@ -46,7 +42,7 @@ final class UsageFeed {
 
     /** Gives whether the keeper has confirmed the share as it is now. */
     CompletableFuture<Boolean> send() {
-        long wanted = share.lastChange();
+        long wanted = share.ledger.lastChange();
         // What is on its way may be older than what is wanted.
         return sending.thenCompose(_ -> sendUnlessBusy(wanted)).thenApply(_ -> confirmedChange >= wanted);
     }
@@ -62,19 +58,16 @@ final class UsageFeed {
         if (confirmedChange >= wanted) {
             return completedFuture(null);
         }
-        List<Row> rows = share.changedAfter(confirmedChange, ROWS_AT_ONCE);
-        long upTo =
-                rows.size() < ROWS_AT_ONCE ? share.lastChange() : rows.getLast().change();
-        return broker.copyUsage(keeper.node(), message(share.id, rows))
-                .thenComposeAsync(
+        Changes changes = share.ledger.changedAfter(confirmedChange);
+        return broker.copyUsage(keeper.node(), message(share.id, changes.tally(), keeper))
+                .thenAcceptAsync(
                         answer -> {
                             if (answer.isEmpty()) {
                                 failuresInARow++;
-                                return completedFuture(null);
+                            } else {
+                                failuresInARow = 0;
+                                confirmedChange = changes.upTo();
                             }
-                            failuresInARow = 0;
-                            confirmedChange = upTo;
-                            return sendUpTo(wanted);
                         },
                         thread);
     }

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.kafka.quota.Totals;
+import quire.kafka.quota.Tally;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.MalformedException;
@@ -31,7 +31,7 @@ final class UsageFiles {
     private static final Logger LOG = LoggerFactory.getLogger(UsageFiles.class);
 
     /** @param sinceMillis when the totals began from zero */
-    record Saved(long generation, long clusterId, long sinceMillis, List<Totals> totals) {}
+    record Saved(long generation, long clusterId, long sinceMillis, Tally tally) {}
 
     private final List<Path> files;
 
@@ -115,16 +115,15 @@ final class UsageFiles {
     }
 
     private static byte[] encode(Saved saved) {
-        return new ByteWriter()
+        var out = new ByteWriter()
                 .int64(saved.generation())
                 .int64(saved.clusterId())
-                .int64(saved.sinceMillis())
-                .structs(saved.totals(), Totals::write)
-                .toArray();
+                .int64(saved.sinceMillis());
+        return saved.tally().write(out).toArray();
     }
 
     private static Saved decode(ByteReader in) {
-        return new Saved(in.int64(), in.int64(), in.int64(), in.structs(Totals::read));
+        return new Saved(in.int64(), in.int64(), in.int64(), Tally.read(in));
     }
 
     private static int checksum(byte[] bytes) {

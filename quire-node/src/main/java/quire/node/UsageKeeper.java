@@ -2,9 +2,8 @@ package quire.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.security.SecureRandom;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -13,19 +12,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.http.TenantReport;
 import quire.kafka.quota.Accounts;
-import quire.kafka.quota.Totals;
 import quire.node.UsageFiles.Saved;
+import quire.node.UsageLedger.Changes;
 
-/** Carries the tenants' totals across restarts. It writes only when they have changed, on a thread of its own. */
+/**
+ * Enters the accounts' counts in the node's own share, and carries that across restarts. It writes only when the share has changed,
+ * on a thread of its own.
+ */
 final class UsageKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(UsageKeeper.class);
     private static final int SAVE_SECONDS = 5;
     private static final int NOTE_MILLIS = 20;
     private static final int PATIENCE_SECONDS = 3;
 
+    final UsageLedger ledger;
     private final UsageFiles files;
     private final UsageNotes notes;
     private final AtomicBoolean isNoteDue = new AtomicBoolean();
@@ -37,12 +42,17 @@ final class UsageKeeper {
     /** 0 until the files have been read. */
     private volatile long sinceMillis;
 
+    /** Counts go under this id at first. The disk may be an old copy, so larger totals elsewhere could hide them in the common ones. */
+    private long run = newRun();
+
     private long generation;
-    private List<Totals> saved = List.of();
+    private long savedChange;
+    private long notedChange;
     private boolean isFailing;
     private boolean hasWritten;
 
     UsageKeeper(Path data, Accounts accounts, LongSupplier clusterId) {
+        this.ledger = new UsageLedger(accounts);
         this.files = new UsageFiles(data);
         this.notes = new UsageNotes(data);
         this.accounts = accounts;
@@ -69,10 +79,20 @@ final class UsageKeeper {
         }
         Optional<Saved> ours = found.filter(each -> each.clusterId() == clusterId.getAsLong());
         generation = found.map(Saved::generation).orElse(0L);
-        saved = ours.map(Saved::totals).orElse(List.of());
-        accounts.restore(ours.map(notes::after).orElse(List.of()));
-        sinceMillis = ours.map(Saved::sinceMillis).orElseGet(System::currentTimeMillis);
+        synchronized (ledger) {
+            ours.ifPresent(saved -> {
+                ledger.restore(saved.tally());
+                savedChange = ledger.lastChange();
+                notes.after(saved).forEach(ledger::restore);
+            });
+            sinceMillis = ours.map(Saved::sinceMillis).orElseGet(System::currentTimeMillis);
+        }
         return true;
+    }
+
+    /** Random, since neither a clock nor a disk can be trusted never to repeat itself. Any reader of JSON keeps it exact. */
+    private static long newRun() {
+        return new SecureRandom().nextLong(UsageLedger.COMMON + 1, 1L << 53);
     }
 
     void start() {
@@ -82,6 +102,33 @@ final class UsageKeeper {
 
     long sinceMillis() {
         return sinceMillis;
+    }
+
+    /** Any thread may call it. */
+    void takeCounts() {
+        synchronized (ledger) {
+            if (ledger.isFolded(run)) {
+                // By a second process with this node's id and a copy of its disk.
+                run = newRun();
+            }
+            ledger.add(run, accounts.takeCounts());
+        }
+    }
+
+    /** For when the ledger has all that the other nodes keep. From then on, this run counts in the common totals. */
+    void fold() {
+        synchronized (ledger) {
+            ledger.fold();
+            run = UsageLedger.COMMON;
+        }
+    }
+
+    /** The tenant is null for all. */
+    TenantReport.Share report(int node, @Nullable String tenant) {
+        synchronized (ledger) {
+            takeCounts();
+            return ledger.report(new UsageShare.Id(node, sinceMillis), tenant);
+        }
     }
 
     /** Blocks, but not for long. Returns whether all that was counted before the call is on the disk. */
@@ -98,22 +145,6 @@ final class UsageKeeper {
         }
     }
 
-    /**
-     * Begins a new share with what this run has counted, once the earlier runs' totals are kept elsewhere. Blocks for as long as
-     * the disk does, and returns whether the share is saved.
-     */
-    boolean beginShare() {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            accounts.forgetInherited();
-                            sinceMillis = Math.max(System.currentTimeMillis(), sinceMillis + 1);
-                            saved = List.of();
-                            return saveChanges();
-                        },
-                        thread)
-                .join();
-    }
-
     void close() {
         save();
         thread.shutdown();
@@ -127,12 +158,15 @@ final class UsageKeeper {
 
     private void note() {
         isNoteDue.set(false);
-        List<Totals> changes = accounts.takeChanges();
-        if (isFailing || changes.isEmpty()) {
+        takeCounts();
+        if (isFailing || ledger.lastChange() == notedChange) {
             return;
         }
         if (hasWritten) {
-            notes.add(new Saved(generation, clusterId.getAsLong(), sinceMillis, changes));
+            Changes changes = ledger.changedAfter(notedChange);
+            if (notes.add(new Saved(generation, clusterId.getAsLong(), sinceMillis, changes.tally()))) {
+                notedChange = changes.upTo();
+            }
         } else {
             // Notes need a save to follow, and the last run's may end in a torn one.
             saveChanges();
@@ -143,13 +177,15 @@ final class UsageKeeper {
         if (sinceMillis == 0 && !restore()) {
             return false;
         }
-        List<Totals> totals = accounts.totals();
-        if (!isFailing && totals.equals(saved)) {
+        takeCounts();
+        if (!isFailing && ledger.lastChange() == savedChange) {
             return true;
         }
+        Changes all = ledger.changedAfter(0);
         try {
-            files.write(new Saved(++generation, clusterId.getAsLong(), sinceMillis, totals));
-            saved = totals;
+            files.write(new Saved(++generation, clusterId.getAsLong(), sinceMillis, all.tally()));
+            savedChange = all.upTo();
+            notedChange = all.upTo();
             notes.clear();
             hasWritten = true;
             isFailing = false;

@@ -7,12 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.kafka.quota.Totals;
+import quire.kafka.quota.Tally;
 import quire.model.ByteReader;
 import quire.model.MalformedException;
 import quire.node.UsageFiles.Saved;
@@ -31,12 +30,18 @@ final class UsageNotes {
         file = data.resolve(NAME);
     }
 
-    /** @param changes with the generation of the save that they follow */
-    void add(Saved changes) {
+    /**
+     * Returns whether they were written.
+     *
+     * @param changes with the generation of the save that they follow
+     */
+    boolean add(Saved changes) {
         try {
             Files.write(file, UsageFiles.seal(changes), CREATE, APPEND);
+            return true;
         } catch (IOException e) {
             LOG.debug("Could not note the tenants' usage: {}", e.toString());
+            return false;
         }
     }
 
@@ -48,16 +53,15 @@ final class UsageNotes {
         }
     }
 
-    /** The saved totals, brought up to date. */
-    List<Totals> after(Saved saved) {
-        Map<String, Totals> latest = new LinkedHashMap<>();
-        saved.totals().forEach(totals -> latest.put(totals.tenant(), totals));
+    /** The changes since that save, in order. */
+    List<Tally> after(Saved saved) {
+        List<Tally> changes = new ArrayList<>();
         try {
             var in = new ByteReader(Files.readAllBytes(file));
             while (true) {
                 Saved note = UsageFiles.unseal(in);
                 if (note.sinceMillis() == saved.sinceMillis() && note.generation() >= saved.generation()) {
-                    note.totals().forEach(totals -> latest.put(totals.tenant(), totals));
+                    changes.add(note.tally());
                 }
             }
         } catch (NoSuchFileException | MalformedException _) {
@@ -65,6 +69,6 @@ final class UsageNotes {
         } catch (IOException e) {
             LOG.warn("Could not read the tenants' usage of the last seconds before the node stopped: {}", e.toString());
         }
-        return List.copyOf(latest.values());
+        return changes;
     }
 }

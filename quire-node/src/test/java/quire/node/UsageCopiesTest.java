@@ -1,128 +1,24 @@
 package quire.node;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import quire.broker.Broker;
-import quire.broker.ServingState;
-import quire.kafka.quota.Accounts;
-import quire.kafka.quota.ConnectionAllowance;
+import quire.kafka.quota.Tally;
 import quire.kafka.quota.Totals;
-import quire.model.Address;
 import quire.model.Change;
-import quire.model.ChangeSet;
-import quire.model.ClusterState;
-import quire.model.Member;
 import quire.model.NodeInfo;
-import quire.model.Tenant;
 import quire.model.TenantId;
 
-/** Five nodes' accounts and files, which pass their messages by calling each other. */
-class UsageCopiesTest {
-    private final ClusterState cluster = new ClusterState();
-    private final Map<Integer, Run> running = new ConcurrentHashMap<>();
-    private final AtomicInteger messages = new AtomicInteger();
-    private final Set<Set<Integer>> cuts = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger clock = new AtomicInteger(100);
-    private final Path root;
-    private long incarnation;
-
+class UsageCopiesTest extends UsageFixture {
     UsageCopiesTest(@TempDir Path root) {
-        this.root = root;
-    }
-
-    private final class Run {
-        final int id;
-        final long disk;
-        final Path data;
-        final Accounts accounts;
-        final UsageCopies copies;
-        volatile long since;
-        volatile @Nullable Function<byte[], CompletableFuture<byte[]>> keeper;
-
-        Run(int id, long disk) throws IOException {
-            this.id = id;
-            this.disk = disk;
-            data = Files.createDirectories(root.resolve(id + "-" + disk));
-            var broker = (Broker)
-                    Proxy.newProxyInstance(Broker.class.getClassLoader(), new Class<?>[] {Broker.class}, broker());
-            accounts = new Accounts(broker, Runnable::run);
-            since = disk;
-            copies = new UsageCopies(data, broker, accounts, () -> since, this::beginShare);
-        }
-
-        private boolean beginShare() {
-            accounts.forgetInherited();
-            since = clock.incrementAndGet();
-            return true;
-        }
-
-        @SuppressWarnings("unchecked")
-        private InvocationHandler broker() {
-            return (_, method, arguments) -> switch (method.getName()) {
-                case "nodeId" -> id;
-                case "servingState" -> ServingState.SERVING;
-                case "keepUsageWith" -> keeper = (Function<byte[], CompletableFuture<byte[]>>) arguments[0];
-                case "copyUsage" -> send((Integer) arguments[0], (byte[]) arguments[1]);
-                default -> cluster;
-            };
-        }
-
-        private CompletableFuture<Optional<byte[]>> send(int node, byte[] message) {
-            messages.incrementAndGet();
-            Run other = running.get(node);
-            var receiver =
-                    other == null || !equals(running.get(id)) || cuts.contains(Set.of(id, node)) ? null : other.keeper;
-            return receiver == null
-                    ? completedFuture(Optional.empty())
-                    : receiver.apply(message)
-                            .handle((answer, _) -> Optional.<byte[]>ofNullable(answer))
-                            .completeOnTimeout(Optional.empty(), 30, TimeUnit.SECONDS);
-        }
-
-        Run count(String tenant, int requests) {
-            var connection = new ConnectionAllowance(accounts);
-            connection.tryConnect(tenant);
-            IntStream.range(0, requests).forEach(_ -> connection.chargeRequest(ApiKeys.METADATA, 0, 0));
-            return this;
-        }
-    }
-
-    @BeforeEach
-    void startFive() throws IOException {
-        commit(new Change.PutTenant(tenant("shop", 1)));
-        for (int id = 1; id <= 5; id++) {
-            start(new Run(id, 1));
-        }
-    }
-
-    @AfterEach
-    void stopAll() {
-        List.copyOf(running.keySet()).forEach(this::kill);
+        super(root);
     }
 
     @Test
@@ -143,15 +39,12 @@ class UsageCopiesTest {
     void aNodeOnAnOldCopyOfItsDiskCountsOnFromWhatTheOthersKept() throws IOException {
         node(1).count("shop", 100);
         settle();
-        kill(1);
 
-        var restored = new Run(1, 1);
-        restored.accounts.restore(List.of(new Totals("shop", 1, 0, 0, 40)));
-        start(restored.count("shop", 7));
+        restartOnAnOldDisk(40, 7);
         settle();
 
         assertThat(billed("shop")).isEqualTo(107);
-        assertThat(restored.accounts.usage("shop").requests()).isEqualTo(107);
+        assertThat(node(1).ownRequests("shop")).isEqualTo(107);
     }
 
     @Test
@@ -187,9 +80,8 @@ class UsageCopiesTest {
         settle();
         List.of(1, 2, 3).forEach(this::kill);
         for (int run = 0; run < 2; run++) {
-            var restored = new Run(1, 1);
-            restored.accounts.restore(List.of(new Totals("shop", 1, 0, 0, 40)));
-            start(restored.count("shop", 70));
+            save(1, List.of(new Totals("shop", 1, 0, 0, 40)));
+            start(new Run(1, 1).count("shop", 70));
             settle();
             kill(1);
         }
@@ -206,7 +98,7 @@ class UsageCopiesTest {
         kill(5);
         restartOnAnOldDisk(103, 0);
         settle();
-        assertThat(node(1).since).isEqualTo(1);
+        assertThat(node(1).own("shop").sinceMillis()).isEqualTo(1);
         assertThat(node(1).copies.copy()).isTrue();
 
         node(1).count("shop", 7);
@@ -216,46 +108,54 @@ class UsageCopiesTest {
         assertThat(billed("shop")).isEqualTo(110);
     }
 
-    /** The copy has counts in the old share that were then given to a new one. */
     @Test
-    @ExpectedToFail(value = "counts are saved before their share is settled", withExceptions = AssertionError.class)
     void aCopyFromTheFirstSecondsOfSuchAStartIsNotBilledTwice() throws IOException {
         kill(5);
-        restartOnAnOldDisk(40, 7);
+        kill(1);
+        save(1, List.of(new Totals("shop", 1, 0, 0, 40)));
+        var first = new Run(1, 1).count("shop", 7);
+        awaitSave(first);
+        copyDisk(1, 1, 2);
+        copyDisk(1, 1, 3);
+        start(first);
         settle();
 
-        restartOnAnOldDisk(47, 0);
+        kill(1);
+        start(new Run(1, 2));
         settle();
+        assertThat(billed("shop")).isEqualTo(47);
 
+        // And once the others have folded those counts.
+        start(new Run(5, 1));
+        settle();
+        kill(1);
+        start(new Run(1, 3));
+        assertThat(billed("shop")).isEqualTo(47);
+        settle();
         assertThat(billed("shop")).isEqualTo(47);
     }
 
-    /** Its next run takes the 47 for an old state of the share that the others have at 100. */
     @Test
-    @ExpectedToFail(value = "counts are saved before their share is settled", withExceptions = AssertionError.class)
     void aNodeOnAnOldDiskThatIsKilledInItsFirstSecondsLosesNothingThatItSaved() throws IOException {
         node(1).count("shop", 100);
         settle();
         kill(1);
-        var brief = new Run(1, 1);
-        brief.accounts.restore(List.of(new Totals("shop", 1, 0, 0, 40)));
-        new UsageKeeper(brief.data, brief.count("shop", 7).accounts, cluster::clusterId).close();
+        save(1, List.of(new Totals("shop", 1, 0, 0, 40)));
+        var brief = new Run(1, 1).count("shop", 7);
+        awaitSave(brief);
+        brief.usage.close();
 
-        var next = new Run(1, 1);
-        new UsageKeeper(next.data, next.accounts, cluster::clusterId).close();
-        start(next);
+        start(new Run(1, 1));
         settle();
 
         assertThat(billed("shop")).isEqualTo(107);
     }
 
     @Test
-    @ExpectedToFail(value = "closing the old share takes new files", withExceptions = AssertionError.class)
     void aNodeThatStartsOnAFullDiskWhileAnotherIsAwayHasItsCountsCopied() throws IOException {
         kill(5);
-        // Like files that there is no room for, these read as missing and can't be written.
         for (String name : List.of("usage-1-1.0", "usage-1-1.1")) {
-            Files.createSymbolicLink(node(1).data.resolve(name), root.resolve("no-room/" + name));
+            leaveNoRoomFor(node(1).data.resolve(name));
         }
         restartOnAnOldDisk(40, 7);
         settle();
@@ -263,6 +163,65 @@ class UsageCopiesTest {
         kill(1);
 
         assertThat(billed("shop")).isEqualTo(47);
+    }
+
+    @Test
+    void startsWhileANodeIsAwayLeaveNothingBehindOnceItIsBack() throws IOException {
+        kill(5);
+        for (int run = 0; run < 4; run++) {
+            kill(1);
+            start(new Run(1, 1).count("shop", 10));
+            settle();
+        }
+
+        start(new Run(5, 1));
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(40);
+        assertThat(shares("shop"))
+                .allMatch(share -> share.sinceMillis() == 1 && share.runs().isEmpty());
+        assertThat(node(1).ownRequests("shop")).isEqualTo(40);
+    }
+
+    @Test
+    void aRunThatAnotherProcessHasFoldedCountsOn() throws IOException {
+        kill(5);
+        restartOnAnOldDisk(40, 7);
+        Run first = node(1);
+        settle();
+        copyDisk(1, 1, 2);
+        start(new Run(5, 1));
+        running.remove(1);
+        start(new Run(1, 2));
+        settle();
+        kill(1);
+
+        cutOff(1, 5);
+        start(first);
+        settle();
+        first.count("shop", 3);
+
+        assertThat(billed("shop")).isEqualTo(50);
+    }
+
+    /** It would drop a run for the sake of totals that it hasn't got. */
+    @Test
+    void changesThatWereMeantForAKeepersEarlierRunAreDeclined() throws IOException {
+        byte[] late = UsageFeed.message(
+                new UsageShare.Id(1, 1), new Tally(List.of(), List.of(), List.of(7L)), info(2).member());
+        assertThat(Objects.requireNonNull(node(2).keeper)
+                        .apply(late)
+                        .handle((_, failure) -> failure)
+                        .join())
+                .isNull();
+        kill(2);
+        start(new Run(2, 2));
+
+        assertThat(Objects.requireNonNull(node(2).keeper)
+                        .apply(late)
+                        .handle((_, failure) -> failure)
+                        .join())
+                .isNotNull();
     }
 
     @Test
@@ -385,13 +344,35 @@ class UsageCopiesTest {
     @Test
     void copiesThatDifferOnlyInAnAdoptedIdAreNotSentBackAndForth() {
         commit(new Change.PutTenant(tenant("shop", 1).withId(new TenantId(2, 1))));
-        var share = new UsageShare(new UsageShare.Id(9, 1), root, node(1).accounts, 0);
-        share.keep(List.of(new Totals("shop", 1, 5, 5, 5)));
-        long change = share.lastChange();
+        var ledger = new UsageLedger(node(1).accounts);
+        ledger.merge(Tally.of(List.of(new Totals("shop", 1, 5, 5, 5))));
+        long change = ledger.lastChange();
 
-        share.keep(List.of(new Totals("shop", 2, 5, 5, 5)));
+        ledger.merge(Tally.of(List.of(new Totals("shop", 2, 5, 5, 5))));
 
-        assertThat(share.lastChange()).isEqualTo(change);
+        assertThat(ledger.lastChange()).isEqualTo(change);
+    }
+
+    @Test
+    void runsOnEitherSideOfATenantsCreationAndDeletionAreAllInItsLastBillAndNoneInTheNextTenants() throws IOException {
+        kill(5);
+        node(1).count("trial", 100);
+        commit(new Change.PutTenant(tenant("trial", 0).withId(new TenantId(5, 0))));
+        for (int requests : List.of(20, 3)) {
+            kill(1);
+            start(new Run(1, 1).count("trial", requests));
+            settle();
+            if (requests == 20) {
+                commit(new Change.RemoveTenant("trial"));
+            }
+        }
+        start(new Run(5, 1));
+        settle();
+        assertThat(billed("trial")).isEqualTo(123);
+
+        commit(new Change.PutTenant(tenant("trial", 0).withId(new TenantId(9, 6))));
+
+        assertThat(billed("trial")).isZero();
     }
 
     @Test
@@ -445,18 +426,19 @@ class UsageCopiesTest {
         restartOnAnOldDisk(100, 0);
         countManyOthers();
 
-        assertThat(node(1).accounts.usage("shop").requests()).isEqualTo(100);
+        assertThat(node(1).ownRequests("shop")).isEqualTo(100);
         kill(1);
         assertThat(billed("shop")).isEqualTo(100);
     }
 
     @Test
-    @ExpectedToFail(value = "such names must not pile up", withExceptions = AssertionError.class)
     void soDoesThatOfANameThatWasNeverATenantsAndHasNoTopicLeft() {
-        node(1).accounts.restore(List.of(new Totals("trial", 0, 0, 0, 100)));
+        node(1).count("trial", 100);
 
         countManyOthers();
 
+        assertThat(billed("trial")).isEqualTo(100);
+        kill(1);
         assertThat(billed("trial")).isEqualTo(100);
     }
 
@@ -464,14 +446,9 @@ class UsageCopiesTest {
     void nothingIsSentForDeletedTenants() {
         List<String> names = IntStream.range(0, 100).mapToObj(n -> "t" + n).toList();
         commit(names.stream().map(name -> new Change.PutTenant(tenant(name, 1))).toArray(Change[]::new));
-        node(1).accounts
-                .restore(
-                        names.stream().map(name -> new Totals(name, 1, 1, 2, 3)).toList());
+        names.forEach(name -> node(1).count(name, 3));
         commit(names.stream().map(Change.RemoveTenant::new).toArray(Change[]::new));
-        node(1).accounts
-                .restore(names.stream()
-                        .map(name -> new Totals("never-" + name, 0, 1, 2, 3))
-                        .toList());
+        names.forEach(name -> node(1).count("never-" + name, 3));
         settle();
 
         messages.set(0);
@@ -484,9 +461,7 @@ class UsageCopiesTest {
     void thirtyThousandTenantsAreCopiedAndThenNothingIsSent() {
         List<String> names = IntStream.range(0, 30_000).mapToObj(n -> "t" + n).toList();
         commit(names.stream().map(name -> new Change.PutTenant(tenant(name, 1))).toArray(Change[]::new));
-        node(1).accounts
-                .restore(
-                        names.stream().map(name -> new Totals(name, 1, 1, 2, 3)).toList());
+        names.forEach(name -> node(1).count(name, 3));
         settle();
 
         messages.set(0);
@@ -509,9 +484,8 @@ class UsageCopiesTest {
 
     private void restartOnAnOldDisk(int saved, int countedAtOnce) throws IOException {
         kill(1);
-        var restored = new Run(1, 1);
-        restored.accounts.restore(List.of(new Totals("shop", 1, 0, 0, saved)));
-        start(restored.count("shop", countedAtOnce));
+        save(1, List.of(new Totals("shop", 1, 0, 0, saved)));
+        start(new Run(1, 1).count("shop", countedAtOnce));
     }
 
     private void countManyOthers() {
@@ -520,71 +494,5 @@ class UsageCopiesTest {
             node(1).count("t" + other, 1);
         }
         settle();
-    }
-
-    private void cutOff(int node, int... others) {
-        IntStream.of(others).forEach(other -> cuts.add(Set.of(node, other)));
-    }
-
-    /** A row takes a round to reach the keepers, one to be passed on, and one for what that brings back. */
-    private void settle() {
-        for (int round = 0; round < 4; round++) {
-            for (Run run : running.values()) {
-                run.copies.beginRound().join();
-            }
-        }
-    }
-
-    /** As {@code quire tenant usage} adds up. */
-    private long billed(String tenant) {
-        Map<List<Long>, Long> latest = new HashMap<>();
-        for (Run run : running.values()) {
-            latest.merge(
-                    List.of((long) run.id, run.since),
-                    run.accounts.usage(tenant).requests(),
-                    Math::max);
-            run.copies
-                    .held(tenant)
-                    .forEach(share -> share.tenants()
-                            .forEach(totals -> latest.merge(
-                                    List.of((long) share.node(), share.sinceMillis()), totals.requests(), Math::max)));
-        }
-        return latest.values().stream().mapToLong(Long::longValue).sum();
-    }
-
-    private Run node(int id) {
-        return Objects.requireNonNull(running.get(id));
-    }
-
-    private NodeInfo info(int id) {
-        return Objects.requireNonNull(cluster.topology().node(id));
-    }
-
-    private void start(Run run) {
-        run.copies.start();
-        running.put(run.id, run);
-        commit(new Change.PutNode(new NodeInfo(
-                new Member(run.id, ++incarnation, run.disk),
-                new Address("host" + run.id, 9092),
-                "",
-                NodeInfo.Liveness.LIVE,
-                NodeInfo.Duty.NORMAL)));
-    }
-
-    private void kill(int id) {
-        Run run = node(id);
-        running.remove(id);
-        commit(new Change.PutNode(info(id).with(NodeInfo.Liveness.FENCED)));
-        // Waits for what it is writing.
-        run.copies.beginRound().join();
-        run.copies.close();
-    }
-
-    private static Tenant tenant(String name, long id) {
-        return new Tenant(name, List.of(), Map.of()).withId(new TenantId(id, id));
-    }
-
-    private void commit(Change... changes) {
-        cluster.apply(new ChangeSet(cluster.version() + 1, List.of(changes)), ClusterState.Observer.NONE);
     }
 }

@@ -7,10 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.kafka.quota.Tally;
 import quire.kafka.quota.Totals;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
 import quire.node.UsageFiles.Saved;
 
 class UsageFilesTest {
@@ -19,9 +24,9 @@ class UsageFilesTest {
     void theTotalsOutlastAnyDamageToOneFile(int damaged, @TempDir Path data) throws IOException {
         Path file = data.resolve(UsageFiles.NAMES.get(damaged));
         var files = new UsageFiles(data);
-        files.write(new Saved(1, 7, 100, List.of(new Totals("shop", 3, 1, 2, 3))));
+        files.write(new Saved(1, 7, 100, Tally.of(List.of(new Totals("shop", 3, 1, 2, 3)))));
         byte[] older = Files.readAllBytes(file);
-        var latest = new Saved(2, 7, 100, List.of(new Totals("shop", 3, 10, 20, 30)));
+        var latest = new Saved(2, 7, 100, Tally.of(List.of(new Totals("shop", 3, 10, 20, 30))));
         files.write(latest);
         byte[] whole = Files.readAllBytes(file);
 
@@ -33,5 +38,22 @@ class UsageFilesTest {
                 assertThat(new UsageFiles(data).read()).contains(latest);
             }
         }
+    }
+
+    @Test
+    void aFileThatEndsAfterItsTotalsHasNoRuns() {
+        var totals = List.of(new Totals("shop", 3, 1, 2, 3));
+        byte[] body = new ByteWriter()
+                .int64(1)
+                .int64(7)
+                .int64(100)
+                .structs(totals, Totals::write)
+                .toArray();
+        var checksum = new CRC32C();
+        checksum.update(body);
+        byte[] file =
+                new ByteWriter().bytes(body).int32((int) checksum.getValue()).toArray();
+
+        assertThat(UsageFiles.unseal(new ByteReader(file))).isEqualTo(new Saved(1, 7, 100, Tally.of(totals)));
     }
 }

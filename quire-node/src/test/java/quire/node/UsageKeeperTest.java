@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quire.broker.Broker;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.kafka.quota.Tally;
 import quire.kafka.quota.Totals;
 import quire.model.ClusterState;
 import quire.node.UsageFiles.Saved;
@@ -23,7 +24,7 @@ class UsageKeeperTest {
     @Test
     @Timeout(60)
     void aReadErrorThatPassesCostsNoTotals(@TempDir Path data) throws IOException, InterruptedException {
-        new UsageFiles(data).write(new Saved(1, 7, 100, List.of(new Totals("shop", 0, 10, 20, 30))));
+        new UsageFiles(data).write(new Saved(1, 7, 100, Tally.of(List.of(new Totals("shop", 0, 10, 20, 30)))));
         for (String name : UsageFiles.NAMES) {
             Files.move(data.resolve(name), data.resolve(name + ".away"));
             Files.createDirectory(data.resolve(name));
@@ -33,7 +34,7 @@ class UsageKeeperTest {
                 Broker.class.getClassLoader(), new Class<?>[] {Broker.class}, (_, _, _) -> cluster);
         var accounts = new Accounts(broker, Runnable::run);
         var keeper = new UsageKeeper(data, accounts, () -> 7);
-        accounts.restore(List.of(new Totals("shop", 0, 1, 2, 3)));
+        keeper.ledger.add(5, List.of(new Totals("shop", 0, 1, 2, 3)));
         assertThat(keeper.save()).isFalse();
 
         for (String name : UsageFiles.NAMES) {
@@ -46,8 +47,10 @@ class UsageKeeperTest {
         }
         keeper.close();
 
-        assertThat(new UsageFiles(data).read())
-                .contains(new Saved(2, 7, 100, List.of(new Totals("shop", 0, 11, 22, 33))));
+        assertThat(new UsageFiles(data).read().orElseThrow())
+                .extracting(Saved::generation, Saved::clusterId, Saved::sinceMillis)
+                .containsExactly(2L, 7L, 100L);
+        assertThat(foundAtAStart(data)).containsExactly(new Totals("shop", 0, 11, 22, 33));
     }
 
     /** The timer isn't started, so only the first count is ever saved. */
@@ -72,14 +75,14 @@ class UsageKeeperTest {
 
     @Test
     void notesThatAreOlderThanTheSaveOrTornOrOfOtherTotalsAreIgnored(@TempDir Path data) throws IOException {
-        new UsageFiles(data).write(new Saved(5, 7, 100, List.of(requests("shop", 10), requests("bank", 10))));
+        new UsageFiles(data).write(new Saved(5, 7, 100, Tally.of(List.of(requests("shop", 10), requests("bank", 10)))));
         var notes = new UsageNotes(data);
-        notes.add(new Saved(4, 7, 100, List.of(requests("shop", 9))));
-        notes.add(new Saved(5, 7, 100, List.of(requests("bank", 11), requests("new", 1))));
-        notes.add(new Saved(9, 7, 50, List.of(requests("shop", 999))));
+        notes.add(new Saved(4, 7, 100, Tally.of(List.of(requests("shop", 9)))));
+        notes.add(new Saved(5, 7, 100, Tally.of(List.of(requests("bank", 11), requests("new", 1)))));
+        notes.add(new Saved(9, 7, 50, Tally.of(List.of(requests("shop", 999)))));
         Path file = data.resolve(UsageNotes.NAME);
         long whole = Files.size(file);
-        notes.add(new Saved(5, 7, 100, List.of(requests("bank", 12))));
+        notes.add(new Saved(5, 7, 100, Tally.of(List.of(requests("bank", 12)))));
         byte[] bytes = Files.readAllBytes(file);
 
         for (int end = (int) whole; end < bytes.length; end++) {
@@ -90,19 +93,26 @@ class UsageKeeperTest {
     }
 
     @Test
-    void aNewShareHoldsOnlyThisRunsCounts(@TempDir Path data) throws IOException {
-        new UsageFiles(data).write(new Saved(1, 7, 100, List.of(requests("shop", 30))));
+    @Timeout(30)
+    void aFoldThatIsOnlyInTheNotesCountsNothingTwice(@TempDir Path data) throws IOException, InterruptedException {
+        new UsageFiles(data).write(new Saved(1, 7, 100, Tally.of(List.of(requests("shop", 30)))));
         var accounts = emptyAccounts();
         var keeper = new UsageKeeper(data, accounts, () -> 7);
         var connection = new ConnectionAllowance(accounts);
         connection.tryConnect("shop");
         connection.chargeRequest(ApiKeys.METADATA, 0, 0);
+        while (!keeper.save()) {
+            Thread.sleep(10);
+        }
 
-        assertThat(keeper.beginShare()).isTrue();
+        keeper.fold();
+        connection.chargeRequest(ApiKeys.METADATA, 0, 0);
+        while (foundAtAStart(data).equals(List.of(requests("shop", 31)))) {
+            Thread.sleep(5);
+        }
+
+        assertThat(foundAtAStart(data)).containsExactly(requests("shop", 32));
         keeper.close();
-
-        assertThat(new UsageFiles(data).read().orElseThrow().sinceMillis()).isGreaterThan(100);
-        assertThat(foundAtAStart(data)).containsExactly(requests("shop", 1));
     }
 
     private static Totals requests(String tenant, long count) {
@@ -110,9 +120,7 @@ class UsageKeeperTest {
     }
 
     private static List<Totals> foundAtAStart(Path data) {
-        var accounts = emptyAccounts();
-        var _ = new UsageKeeper(data, accounts, () -> 7);
-        return accounts.totals();
+        return new UsageKeeper(data, emptyAccounts(), () -> 7).report(1, null).tenants();
     }
 
     private static Accounts emptyAccounts() {

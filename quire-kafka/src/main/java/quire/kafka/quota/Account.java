@@ -8,7 +8,7 @@ import quire.model.Tenants;
 import quire.security.AuditShare;
 import quire.security.TokenBucket;
 
-/** What one tenant has used on this node. All its connections share it. */
+/** What one tenant has used in this run of the node. All its connections share it. */
 final class Account {
     private static final Quota[] QUOTAS = Quota.values();
 
@@ -29,8 +29,8 @@ final class Account {
     private final long[] limits = new long[QUOTAS.length];
     private final long[] totals = new long[RATES];
 
-    /** The part of each total that earlier runs counted. */
-    private final long[] inherited = new long[RATES];
+    /** The part of each total that hasn't been taken for the bill yet. */
+    private final long[] untaken = new long[RATES];
 
     private final TokenBucket[] buckets = new TokenBucket[RATES];
     private long limitsVersion = -1;
@@ -40,17 +40,12 @@ final class Account {
     /** Writes wait only for the debt as it was at their own last read, so that consumers can't keep them waiting. */
     private long writesHeldUntilNanos = System.nanoTime();
 
+    /** @param onChange hears of the first count after each {@link #takeCounts} */
     Account(String tenant, Tenants tenants, Consumer<Account> onChange) {
-        this(new Totals(tenant, tenants.idOf(tenant).value(), 0, 0, 0), tenants, onChange);
-    }
-
-    /** @param onChange hears of the first count after each {@link #takeChange} */
-    Account(Totals earlier, Tenants tenants, Consumer<Account> onChange) {
-        this.tenant = earlier.tenant();
-        this.tenantId = earlier.tenantId();
+        this.tenant = tenant;
+        this.tenantId = tenants.idOf(tenant).value();
         this.tenants = tenants;
         this.onChange = onChange;
-        restore(earlier);
 
         long now = System.nanoTime();
         Arrays.setAll(buckets, _ -> new TokenBucket(now));
@@ -61,43 +56,6 @@ final class Account {
         return tenants.isSuperseded(tenant, tenantId);
     }
 
-    synchronized void restore(Totals earlier) {
-        inherit(Quota.BYTES_IN, earlier.bytesIn());
-        inherit(Quota.BYTES_OUT, earlier.bytesOut());
-        inherit(Quota.REQUESTS, earlier.requests());
-    }
-
-    /** See {@link Accounts#catchUp}. */
-    synchronized void catchUp(Totals kept, boolean mayHaveThisRuns) {
-        catchUp(Quota.BYTES_IN, kept.bytesIn(), mayHaveThisRuns);
-        catchUp(Quota.BYTES_OUT, kept.bytesOut(), mayHaveThisRuns);
-        catchUp(Quota.REQUESTS, kept.requests(), mayHaveThisRuns);
-    }
-
-    private void catchUp(Quota rate, long kept, boolean mayHaveThisRuns) {
-        if (kept > (mayHaveThisRuns ? totals : inherited)[rate.ordinal()]) {
-            inherit(rate, kept - inherited[rate.ordinal()]);
-        }
-    }
-
-    synchronized boolean hasCounted() {
-        return !Arrays.equals(totals, inherited);
-    }
-
-    synchronized Totals inherited() {
-        return totalsOf(inherited);
-    }
-
-    synchronized void forgetInherited() {
-        Arrays.setAll(totals, rate -> totals[rate] - inherited[rate]);
-        Arrays.fill(inherited, 0);
-    }
-
-    private void inherit(Quota rate, long more) {
-        inherited[rate.ordinal()] += more;
-        totals[rate.ordinal()] += more;
-    }
-
     synchronized void spend(Quota rate, long amount) {
         count(rate, amount);
         owe(rate, amount);
@@ -106,15 +64,23 @@ final class Account {
     /** For the bill alone. */
     synchronized void count(Quota rate, long amount) {
         totals[rate.ordinal()] += amount;
+        untaken[rate.ordinal()] += amount;
         if (!isChanged) {
             isChanged = true;
             onChange.accept(this);
         }
     }
 
-    synchronized Totals takeChange() {
+    synchronized Totals takeCounts() {
+        var taken = new Totals(
+                tenant,
+                tenantId,
+                untaken[Quota.BYTES_IN.ordinal()],
+                untaken[Quota.BYTES_OUT.ordinal()],
+                untaken[Quota.REQUESTS.ordinal()]);
+        Arrays.fill(untaken, 0);
         isChanged = false;
-        return totals();
+        return taken;
     }
 
     /** Against the quota alone. */
@@ -152,19 +118,6 @@ final class Account {
 
     synchronized boolean isConnected() {
         return connections > 0;
-    }
-
-    synchronized Totals totals() {
-        return totalsOf(totals);
-    }
-
-    private Totals totalsOf(long[] counts) {
-        return new Totals(
-                tenant,
-                tenantId,
-                counts[Quota.BYTES_IN.ordinal()],
-                counts[Quota.BYTES_OUT.ordinal()],
-                counts[Quota.REQUESTS.ordinal()]);
     }
 
     synchronized Usage usage(long stored, long unsized) {

@@ -21,7 +21,7 @@ import quire.model.Route;
 import quire.model.Tenants;
 import quire.model.Topic;
 
-/** The accounts of the tenants that have used this node. Any thread may call it. */
+/** The accounts of the tenants that have used this run of the node. Any thread may call it. */
 public final class Accounts {
     private static final int FIRST_PRUNING_SIZE = 64;
 
@@ -43,18 +43,7 @@ public final class Accounts {
         this.background = background;
     }
 
-    /** Goes on from an earlier run's totals. They are added to whatever has been counted already. */
-    public void restore(List<Totals> saved) {
-        for (Totals totals : saved) {
-            if (byTenant.putIfAbsent(totals.tenant(), new Account(totals, tenants, this::onChange))
-                            instanceof Account open
-                    && tenants.idOf(totals.tenant()).owns(totals.tenantId())) {
-                open.restore(totals);
-            }
-        }
-    }
-
-    /** The listener is called on an event loop, whenever there is more for {@link #takeChanges}. */
+    /** The listener is called on an event loop, whenever there is more for {@link #takeCounts}. */
     public void listen(Runnable onChange) {
         listener = onChange;
     }
@@ -64,37 +53,14 @@ public final class Accounts {
         listener.run();
     }
 
-    /** The totals that have grown since the last call. One thread at a time may call it. */
-    public List<Totals> takeChanges() {
+    /** What has been counted since the last call, also in accounts that have been closed. One thread at a time may call it. */
+    public List<Totals> takeCounts() {
         List<Totals> taken = new ArrayList<>();
         // A busy account comes straight back.
         for (int left = changed.size(); left > 0; left--) {
-            Account account = changed.remove();
-            Totals totals = account.takeChange();
-            if (account.equals(byTenant.get(totals.tenant()))) {
-                taken.add(totals);
-            }
+            taken.add(changed.remove().takeCounts());
         }
         return taken;
-    }
-
-    public List<Totals> totals() {
-        return byTenant.values().stream().map(Account::totals).toList();
-    }
-
-    /** Whether this run has added to any total. */
-    public boolean hasCounted() {
-        return byTenant.values().stream().anyMatch(Account::hasCounted);
-    }
-
-    /** The part of the totals that earlier runs counted. */
-    public List<Totals> inherited() {
-        return byTenant.values().stream().map(Account::inherited).toList();
-    }
-
-    /** Leaves only what this run has counted. */
-    public void forgetInherited() {
-        byTenant.values().forEach(Account::forgetInherited);
     }
 
     /** Whether their tenant has been deleted, and another has been given the name. */
@@ -104,25 +70,6 @@ public final class Accounts {
 
     public boolean isOfPresentTenant(Totals totals) {
         return tenants.idOf(totals.tenant()).owns(totals.tenantId());
-    }
-
-    /** For totals under one name. */
-    public boolean areOfOneTenant(Totals one, Totals other) {
-        return one.tenantId() == other.tenantId() || (isOfPresentTenant(one) && isOfPresentTenant(other));
-    }
-
-    /**
-     * Takes in what other nodes have kept of this one's totals. More than this run has ever shown can only be from an
-     * earlier one, whose last counts the disk had lost, so this run's counts go on top of it.
-     *
-     * @param mayHaveThisRuns false until this run has given its counts to any keeper. All is then from earlier ones.
-     */
-    public void catchUp(List<Totals> kept, boolean mayHaveThisRuns) {
-        for (Totals totals : kept) {
-            if (isOfPresentTenant(totals) && !isGone(totals.tenant())) {
-                of(totals.tenant()).catchUp(totals, mayHaveThisRuns);
-            }
-        }
     }
 
     boolean areKept() {
@@ -161,8 +108,8 @@ public final class Accounts {
         return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, this::onChange));
     }
 
-    /** Whether the name was only ever used for topics, and has none left. A deleted tenant's last bill stays, as its row does. */
-    public boolean isGone(String tenant) {
+    /** Whether the name was only ever used for topics, and has none left. Its bill is kept elsewhere. */
+    private boolean isGone(String tenant) {
         // A starting node knows of no tenant yet.
         return broker.cluster().version() > 0
                 && tenants.row(tenant) == null

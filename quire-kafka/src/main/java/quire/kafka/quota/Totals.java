@@ -9,8 +9,14 @@ import quire.model.ByteWriter;
  * @param tenantId so that a later tenant of the same name isn't billed for it
  */
 public record Totals(String tenant, long tenantId, long bytesIn, long bytesOut, long requests) {
-    public boolean isWithin(Totals other) {
-        return bytesIn <= other.bytesIn && bytesOut <= other.bytesOut && requests <= other.requests;
+    public Totals plus(Totals other) {
+        return new Totals(
+                tenant, tenantId, bytesIn + other.bytesIn, bytesOut + other.bytesOut, requests + other.requests);
+    }
+
+    public Totals minus(Totals other) {
+        return new Totals(
+                tenant, tenantId, bytesIn - other.bytesIn, bytesOut - other.bytesOut, requests - other.requests);
     }
 
     public Totals max(Totals other) {

@@ -3,7 +3,7 @@ package quire.kafka.quota;
 import quire.model.TenantId;
 
 /**
- * One tenant's use of one node. Bytes in and out, and requests, count across the node's restarts.
+ * One tenant's use of one node.
  *
  * @param storedBytes in the partitions that the node leads, so a sum over all nodes counts each message once
  * @param unsizedPartitions those that are missing from {@code storedBytes}, since the node is to lead them but doesn't yet

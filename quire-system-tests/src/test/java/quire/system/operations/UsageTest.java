@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,7 +77,7 @@ class UsageTest {
         assertThat(billedBytes()).isEqualTo(billed);
     }
 
-    /** It can't tell what the absent node keeps, so it counts in a new share. */
+    /** It can't tell what the absent node keeps, so it counts apart until that is back. */
     @Test
     void aStartWithoutOneNodeLosesNothingAndBillsNothingTwice() throws IOException {
         write(100_000);
@@ -95,12 +96,26 @@ class UsageTest {
         write(100_000);
         long billed = billedBytes();
         assertThat(billed).isBetween(200_000L, 290_000L);
-        assertThat(sinceMillis(counter)).isGreaterThan(since);
+        assertThat(runsApart(counter)).isPositive();
 
         cluster.startStopped();
         cluster.awaitReady();
 
         assertThat(billedBytes()).isEqualTo(billed);
+        Await.until("its runs are folded", Duration.ofSeconds(60), () -> runsApart(counter) == 0);
+        assertThat(billedBytes()).isEqualTo(billed);
+        assertThat(sinceMillis(counter)).isEqualTo(since);
+    }
+
+    private static int runsApart(NodeProcess node) {
+        try {
+            return new ObjectMapper()
+                    .readTree(node.get("/api/usage?tenant=shop").body())
+                    .required("runs")
+                    .size();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static long sinceMillis(NodeProcess node) throws IOException {
