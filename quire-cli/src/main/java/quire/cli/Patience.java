@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
+import quire.http.ApiException;
 
 /** Waits for a cluster, saying on stderr what it is waiting for whenever that changes. */
 final class Patience {
@@ -55,6 +56,11 @@ final class Patience {
         } catch (CommandFailure failure) {
             if (failure.exitCode() != CommandFailure.UNREACHABLE) {
                 throw failure;
+            }
+            return Optional.empty();
+        } catch (ApiException refusal) {
+            if (!refusal.isBusy()) {
+                throw refusal;
             }
             return Optional.empty();
         }

@@ -1,5 +1,7 @@
 package quire.http;
 
+import java.util.List;
+
 /** A refused request, on either side of the connection. Its reason travels as the body, in plain text. */
 public final class ApiException extends RuntimeException {
     static final int BAD_REQUEST = 400;
@@ -11,6 +13,8 @@ public final class ApiException extends RuntimeException {
     static final int TOO_MANY_REQUESTS = 429;
     static final int UNAVAILABLE = 503;
 
+    private static final String BUSY = "too many requests at once";
+
     private final int status;
     private final String reason;
 
@@ -18,6 +22,19 @@ public final class ApiException extends RuntimeException {
         super(reason);
         this.status = status;
         this.reason = reason;
+    }
+
+    static ApiException busy() {
+        return new ApiException(UNAVAILABLE, BUSY + "; try again");
+    }
+
+    static ApiException busy(List<Integer> otherNodes) {
+        return new ApiException(UNAVAILABLE, BUSY + " on " + Phrases.of("node", otherNodes) + "; try again");
+    }
+
+    /** A refusal that says nothing of any node's health. */
+    public boolean isBusy() {
+        return status == UNAVAILABLE && reason.startsWith(BUSY);
     }
 
     int status() {

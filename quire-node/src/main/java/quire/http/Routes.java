@@ -13,7 +13,7 @@ import quire.model.NodeInfo;
 final class Routes {
     private static final int SLOW_REQUESTS_AT_ONCE = 32;
 
-    /** A survey takes a node that refuses it for dead, so there are reports enough for all the surveys of 48 nodes. */
+    /** Enough for all the surveys of 48 nodes, so that those needn't ask again. */
     private static final int REPORTS_AT_ONCE = 192;
 
     private static final int SURVEYS_AT_ONCE = 4;
@@ -97,7 +97,7 @@ final class Routes {
 
     private static CompletableFuture<Response> within(Semaphore slots, Supplier<Response> work) {
         if (!slots.tryAcquire()) {
-            throw new ApiException(ApiException.UNAVAILABLE, "too many requests at once; try again");
+            throw ApiException.busy();
         }
         return CompletableFuture.supplyAsync(work, Thread::startVirtualThread).whenComplete((_, _) -> slots.release());
     }

@@ -1,6 +1,8 @@
 package quire.http;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +13,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.ReplicaStatus;
@@ -42,6 +46,7 @@ record Survey(
         boolean current) {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration PATIENCE_WITH_THE_FENCED = Duration.ofMillis(500);
+    private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
 
     /** Of a confirmed topology from which no node has retired. */
     Survey(
@@ -56,6 +61,7 @@ record Survey(
      * Blocks while it asks the controller, and all the nodes at once.
      *
      * @param triesLinks whether the running nodes are to try their links and disks, if there is a controller to say which those are
+     * @throws ApiException if a node stays too busy to report, since it would be taken for dead
      */
     static Survey take(NodeView self, boolean triesLinks) {
         boolean hasController = self.broker().sync().join();
@@ -83,6 +89,7 @@ record Survey(
     private static Map<Integer, NodeReport> askAll(NodeView self, boolean triesLinks) {
         Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
+        var busy = new ConcurrentSkipListSet<Integer>();
         int ownId = self.broker().nodeId();
         long clusterId = self.clusterId();
         try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -92,20 +99,44 @@ record Survey(
                 Duration patience = isFenced ? PATIENCE_WITH_THE_FENCED : PATIENCE;
                 if (id != ownId) {
                     var node = new ApiClient(clusterId, id, address, patience, Access.ofNode(self.tls()));
-                    askers.execute(() -> ask(id, node, triesLinks && !isFenced, reports));
+                    askers.execute(() -> {
+                        // Nothing counts on a fenced node, whatever it says.
+                        if (ask(id, node, triesLinks && !isFenced, patience, reports) && !isFenced) {
+                            busy.add(id);
+                        }
+                    });
                 }
             });
             reports.put(ownId, NodeReport.take(self, triesLinks));
         }
+        if (!busy.isEmpty()) {
+            throw ApiException.busy(List.copyOf(busy));
+        }
         return reports;
     }
 
-    private static void ask(int id, ApiClient node, boolean triesLinks, Map<Integer, NodeReport> reports) {
-        try {
-            reports.put(id, node.node(triesLinks));
-        } catch (IOException | ApiException _) {
-            // Its absence from the reports is the finding.
-        }
+    /** Returns whether the node was too busy to report. Otherwise its absence from the reports is the finding. */
+    private static boolean ask(int id, ApiClient node, boolean triesLinks, Duration patience, Map<Integer, NodeReport> reports) {
+        long deadline = System.nanoTime() + patience.toNanos();
+        boolean isBusy = false;
+        do {
+            try {
+                reports.put(id, node.node(triesLinks));
+                return false;
+            } catch (ApiException e) {
+                if (!e.isBusy()) {
+                    return false;
+                }
+                isBusy = true;
+            } catch (IOException e) {
+                // A crowded port hangs up on some. So does a node that dies, but that refuses the next call.
+                if (!(e instanceof SocketException) || e instanceof ConnectException) {
+                    return false;
+                }
+            }
+            LockSupport.parkNanos(ASK_AGAIN_AFTER.toNanos());
+        } while (System.nanoTime() - deadline < 0);
+        return isBusy;
     }
 
     /** The in-sync members that are at work, by the controller's account and by their own. */

@@ -1,7 +1,10 @@
 package quire.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -121,6 +124,48 @@ class NodeTest {
         }
     }
 
+    @Test
+    void aNodeThatIsTooBusyToReportIsAskedAgainAndNeverTakenForDead(@TempDir Path data) throws Exception {
+        List<Address> addresses = freeAddresses().limit(2).toList();
+        var controllers = NodeConfig.parseControllers("1@%s,2@127.0.0.1:5,3@127.0.0.1:9".formatted(addresses.get(1)));
+        Node node = Node.start(new NodeConfig(4, data, addresses.getFirst(), controllers, Settings.DEFAULTS));
+        var crowded = HttpServer.create(new InetSocketAddress(HOST, addresses.get(1).httpPort()), 0);
+        try {
+            String report = get(addresses.getFirst(), "/api/node").body();
+            var rebuffs = new AtomicInteger(Integer.MAX_VALUE);
+            crowded.createContext("/", exchange -> {
+                int left = rebuffs.getAndDecrement();
+                // It refuses, and near the end hangs up instead.
+                if (left <= 0 || left > 3) {
+                    byte[] body = (left > 0 ? "too many requests at once; try again\n" : report).getBytes(UTF_8);
+                    exchange.sendResponseHeaders(left > 0 ? 503 : 200, body.length);
+                    exchange.getResponseBody().write(body);
+                }
+                exchange.close();
+            });
+            crowded.start();
+
+            var refusal = get(addresses.getFirst(), "/api/cluster");
+            assertThat(refusal.statusCode()).isEqualTo(503);
+            assertThat(refusal.body()).contains("too many requests at once on node 1");
+
+            rebuffs.set(5);
+            var nodes = new ObjectMapper().readTree(get(addresses.getFirst(), "/api/cluster").body()).at("/nodes");
+            assertThat(nodes.at("/0/report").isObject()).isTrue();
+            assertThat(nodes.at("/1/report").isObject()).isFalse();
+        } finally {
+            crowded.stop(0);
+            node.stop();
+        }
+    }
+
+    private static HttpResponse<String> get(Address node, String path) throws Exception {
+        URI uri = URI.create("http://%s:%d%s".formatted(HOST, node.httpPort(), path));
+        try (var http = HttpClient.newHttpClient()) {
+            return http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
     private static void await(BooleanSupplier condition) throws InterruptedException {
         for (int tries = 0; !condition.getAsBoolean(); tries++) {
             assertThat(tries).as("looks").isLessThan(900);
@@ -139,10 +184,8 @@ class NodeTest {
         Address address = freeAddress();
         var absent = NodeConfig.parseControllers("1@127.0.0.1:1,2@127.0.0.1:5,3@127.0.0.1:9");
         Node node = Node.start(new NodeConfig(4, data, address, absent, Settings.DEFAULTS));
-        URI uri = URI.create("http://%s:%d%s".formatted(HOST, address.httpPort(), path));
-
-        try (var http = HttpClient.newHttpClient()) {
-            return http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        try {
+            return get(address, path);
         } finally {
             node.stop();
         }
