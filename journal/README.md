@@ -282,4 +282,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): open; an empty node at another cluster's old address joined that one
 - [the-idle-check-looked-late](the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): an empty node at another cluster's old address joined that one
+- [a-busy-node-looked-dead](a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
+- [sigterm-during-the-start](sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [a-blank-node-answers-for-any-cluster](a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's

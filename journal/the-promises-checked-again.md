@@ -184,4 +184,4 @@ No acknowledged message was missing from a log in their runs under load.
 ### After the fixes
 At 917e15a0, four runs side by side on five cores each, with seeds 718680 to 718683: the outside recorder with TLS and in storms, `bin/faults --thorough --librdkafka`, and the tester's own.
 They had 136 faults and 2,528,620 acknowledgements, and nothing was lost or answered wrongly. A deposed leader no longer served a deleted topic's messages.
-**P36 broke** twice in the storms: a node that got SIGTERM within 0.6 s of being started exited at once with 143 instead of 0. That is not fixed, and has no test.
+**P36 broke** twice in the storms: a node that got SIGTERM within 0.6 s of being started exited at once with 143 instead of 0. That is [partly fixed](sigterm-during-the-start.md).

@@ -2,9 +2,7 @@ package quire.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +13,6 @@ import quire.model.Address;
 import quire.node.Node;
 import quire.node.NodeConfig;
 import quire.node.Settings;
-import sun.misc.Signal;
 
 @Command(
         name = "node",
@@ -36,9 +33,6 @@ import sun.misc.Signal;
                   quire node --id 1 --data /var/lib/quire --host a.example.com --port 9092 --set auth=none \\
                     --controllers 1@a.example.com:9092,2@b.example.com:9092,3@c.example.com:9092""")
 final class NodeCommand implements Callable<Integer> {
-    /** We promise to be gone in 10 s. Leaving in the middle of a handover is as safe as a crash. */
-    private static final Duration STOP_LIMIT = Duration.ofSeconds(9);
-
     /** All or none, since the verbs take none of them. */
     static final class Identity {
         @Option(names = "--id", required = true, paramLabel = "N", description = "Unique in the cluster.")
@@ -81,9 +75,6 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see `quire settings`.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
-    private volatile @Nullable Node running;
-    private volatile boolean stopping;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (identity == null) {
@@ -91,32 +82,16 @@ final class NodeCommand implements Callable<Integer> {
                     CommandFailure.MISUSED,
                     "to run a node, give --id, --data, --host, --port and --controllers; see `quire node --help`");
         }
-        // Not a shutdown hook, which can't tell a signal from a library's giving up, and would hide that exit code.
-        List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), _ -> stop()));
         Settings settings = (file == null ? Settings.DEFAULTS : Settings.DEFAULTS.withFile(file)).with(overrides);
         NodeConfig config = identity.with(settings);
         Ports.requireFree(
                 config.id(), new Address(config.bindHost(), config.address().port()));
         Node node = Node.start(config);
-        running = node;
+        StopSignal.onSignal(node::stop);
         String reason = node.awaitFailure();
-        if (stopping) {
+        if (StopSignal.hasCome()) {
             return 0;
         }
         throw new CommandFailure(reason);
-    }
-
-    /** A node that is still starting has nothing to hand over. */
-    private synchronized void stop() {
-        stopping = true;
-        Node node = running;
-        try {
-            if (node != null) {
-                Thread.ofPlatform().name("stop").start(node::stop).join(STOP_LIMIT);
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        Runtime.getRuntime().halt(0);
     }
 }

@@ -52,6 +52,7 @@ public final class Quire {
     boolean version;
 
     public static void main(String[] args) {
+        StopSignal.catchIfANodeIsToRun(args);
         System.setOut(new PrintStream(new Stdout(), true, System.out.charset()));
         System.exit(run(args));
     }

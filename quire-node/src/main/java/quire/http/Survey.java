@@ -116,7 +116,8 @@ record Survey(
     }
 
     /** Returns whether the node was too busy to report. Otherwise its absence from the reports is the finding. */
-    private static boolean ask(int id, ApiClient node, boolean triesLinks, Duration patience, Map<Integer, NodeReport> reports) {
+    private static boolean ask(
+            int id, ApiClient node, boolean triesLinks, Duration patience, Map<Integer, NodeReport> reports) {
         long deadline = System.nanoTime() + patience.toNanos();
         boolean isBusy = false;
         do {

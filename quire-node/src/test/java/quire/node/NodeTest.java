@@ -129,7 +129,8 @@ class NodeTest {
         List<Address> addresses = freeAddresses().limit(2).toList();
         var controllers = NodeConfig.parseControllers("1@%s,2@127.0.0.1:5,3@127.0.0.1:9".formatted(addresses.get(1)));
         Node node = Node.start(new NodeConfig(4, data, addresses.getFirst(), controllers, Settings.DEFAULTS));
-        var crowded = HttpServer.create(new InetSocketAddress(HOST, addresses.get(1).httpPort()), 0);
+        var crowded =
+                HttpServer.create(new InetSocketAddress(HOST, addresses.get(1).httpPort()), 0);
         try {
             String report = get(addresses.getFirst(), "/api/node").body();
             var rebuffs = new AtomicInteger(Integer.MAX_VALUE);
@@ -150,7 +151,9 @@ class NodeTest {
             assertThat(refusal.body()).contains("too many requests at once on node 1");
 
             rebuffs.set(5);
-            var nodes = new ObjectMapper().readTree(get(addresses.getFirst(), "/api/cluster").body()).at("/nodes");
+            var nodes = new ObjectMapper()
+                    .readTree(get(addresses.getFirst(), "/api/cluster").body())
+                    .at("/nodes");
             assertThat(nodes.at("/0/report").isObject()).isTrue();
             assertThat(nodes.at("/1/report").isObject()).isFalse();
         } finally {
