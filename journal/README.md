@@ -278,6 +278,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [existing-topics-called-absent](existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
 - [a-deleted-topics-offsets-count-a-moment-longer](a-deleted-topics-offsets-count-a-moment-longer.md): open; a commit just after a deletion can be refused for `group-bytes`
 - [a-java-member-repeats-an-old-commit](a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
+- [a-late-commit-hides-a-loss](a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
 - [a-hang-up-read-byte-by-byte](a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): open; an empty node at another cluster's old address joined that one
 - [the-idle-check-looked-late](the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late

@@ -8,12 +8,8 @@ was then marked as a commit from after the loss, so the successor was given no e
 
 **Fix.** A Java member's repeat of its last commit keeps the old mark.
 
-**Test.** `LostOffsetsTest.andStillIsIfAMemberRepeats…`.
+**Test.** `LostOffsetsTest.itKeepsThatEpochIfAMemberRepeats…`.
 
 **Cost.** A member that reads on to exactly its old offset before it commits again has its successor read those messages twice.
 
-**Still open.** A late commit of a *different* offset, polled before the loss, looks like one of new messages (`orCommitsLate…`, expected to fail). Refusing it, as for other clients,
-would throw an exception at applications that have done nothing wrong, and has not been tried.
-
-A tester of this fix found that it misses a consumer that assigns itself partitions (`orAssignsItselfPartitions…`, expected to fail). Its repeat looks like an operator's reset to the same offset.
-Keeping the mark for both, so that such a reset would reread, has not been tried.
+A tester of this fix found that it missed a late commit of a different offset, and a consumer that assigns itself partitions. [Those came next](a-late-commit-hides-a-loss.md).

@@ -13,4 +13,4 @@ reaches a client that doesn't rejoin for a refused commit, which used to be refu
 **Cost.** Nothing until a loss is accepted. Then such a member gives up all its partitions once, which is one more rebalance.
 
 **What that leaves.** A client that always comes back with its partitions can't be made to drop its positions, since no other answer tells it to. It can only be refused for ever, or let through. It is let
-through after it has been told and has come back 20 times, and then skips what it would have skipped at once (`aMemberThatNeverGivesUpItsPartitionsGoesBackToo`, expected to fail). We know of no such client.
+through after it has been told and has come back 20 times, but its commits [keep their old mark](a-late-commit-hides-a-loss.md), so its successor reads what it skipped (`aMemberThatNeverGivesUpItsPartitionsGoesBackToo`). We know of no such client.

@@ -49,6 +49,7 @@ final class GroupsFixture implements AutoCloseable {
     final InMemoryBroker broker = new InMemoryBroker(9092);
     volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
     volatile String clientSoftware = "";
+    volatile String clientId = "test";
     /** Added to the clock by which listings judge how long ago a shard left. */
     volatile Duration skipped = Duration.ZERO;
 
@@ -112,7 +113,7 @@ final class GroupsFixture implements AutoCloseable {
                 .orElseThrow();
         ApiMessageType type = handler.key().messageType;
         RequestContext context = new RequestContext(
-                new RequestHeader(handler.key(), (short) version, "test", 1),
+                new RequestHeader(handler.key(), (short) version, clientId, 1),
                 new InetSocketAddress("127.0.0.1", 1),
                 principal,
                 Runnable::run,

@@ -11,6 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -41,6 +43,8 @@ import quire.model.Topic;
 
 /** A group has read five messages, of which two survive an accepted loss. Ten more are written after it. */
 class LostOffsetsTest {
+    private static final String NEWER_MEMBER = "of-the-newer-protocol";
+
     private final GroupsFixture node = GroupsFixture.inUse();
     private final Topic topic = node.topic(TOPIC);
     private final int partition = IntStream.range(0, 4)
@@ -134,26 +138,32 @@ class LostOffsetsTest {
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(Math.max(none, -1));
     }
 
-    @Test
-    void javasClientIsGivenAnEpochToAskAboutIfSuchACommitCameBeforeTheLoss() {
+    @ParameterizedTest
+    @ValueSource(strings = {"quire-cli", "adminclient-1"})
+    void javasClientIsGivenAnEpochToAskAboutUntilAnOperatorResetsTheOffset(String tool) {
         node.clientSoftware = CompleteListing.MERGING_CLIENT;
         commit(5, -1);
         goOnFromTwoMessages(node);
         assertThat(fetched().committedOffset()).isEqualTo(5);
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
 
+        node.clientId = tool;
         commit(5, -1);
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
     }
 
     /** The client corrects its own position, but not the offsets that its application keeps and commits as it closes. */
     @Test
-    void andStillIsIfAMemberRepeatsThatCommitAfterTheLoss() {
+    void itKeepsThatEpochIfAMemberRepeatsThatCommitAfterTheLoss() {
         node.clientSoftware = CompleteListing.MERGING_CLIENT;
         JoinGroupResponseData member = join("");
         assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
         goOnFromTwoMessages(node);
 
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+
+        member = join(member.memberId());
         assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
 
@@ -162,23 +172,73 @@ class LostOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail("it looks like a commit of new messages")
     void orCommitsLateWhatItHadPolledBeforeTheLoss() {
         node.clientSoftware = CompleteListing.MERGING_CLIENT;
         JoinGroupResponseData member = join("");
         commitAs(member, 3);
         goOnFromTwoMessages(node);
 
-        commitAs(member, 5);
+        assertThat(commitAs(member, 4)).isEqualTo(Errors.NONE);
+        node.failOver();
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedOffset()).isEqualTo(5);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+
+        assertThat(heartbeat(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        member = join(member.memberId());
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+        assertThat(commitAs(member, 8)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void orDoesSoInTheNewerProtocol() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        JoinGroupResponseData member = joinInNewerProtocol();
+        assertThat(commitAs(member, 3)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+        assertThat(heartbeatInNewerProtocol(member)).isEqualTo(Errors.NONE);
+
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+
+        assertThat(heartbeatInNewerProtocol(member)).isEqualTo(Errors.FENCED_MEMBER_EPOCH);
+        member = joinInNewerProtocol();
+        assertThat(heartbeatInNewerProtocol(member)).isEqualTo(Errors.NONE);
+        assertThat(commitAs(member, 8)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void orLeavesOutOnlyTheEpochOfItsLastCommit(int before) {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        commit(before, epoch);
+        JoinGroupResponseData member = join("");
+        goOnFromTwoMessages(node);
+
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void orAssignsItselfPartitionsAndRepeatsItsCommit() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        commit(5, -1);
+        goOnFromTwoMessages(node);
+
+        commit(5, -1);
 
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
     }
 
     @Test
-    @ExpectedToFail("it looks like an operator's reset to the same offset")
-    void orAssignsItselfPartitionsAndRepeatsItsCommit() {
+    @ExpectedToFail(
+            value = "Its commit is just like that of one that has read the new messages",
+            withExceptions = AssertionError.class)
+    void orAssignsItselfPartitionsAndCommitsLate() {
         node.clientSoftware = CompleteListing.MERGING_CLIENT;
-        commit(5, -1);
+        commit(3, -1);
         goOnFromTwoMessages(node);
 
         commit(5, -1);
@@ -331,7 +391,6 @@ class LostOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No answer makes it drop its position", withExceptions = AssertionError.class)
     void aMemberThatNeverGivesUpItsPartitionsGoesBackToo() {
         JoinGroupResponseData member = refusedMember();
         for (int i = 0; i < 30 && commitAs(member, 12) != Errors.NONE; i++) {
@@ -393,6 +452,26 @@ class LostOffsetsTest {
         return Errors.forCode(response.errorCode());
     }
 
+    private JoinGroupResponseData joinInNewerProtocol() {
+        ConsumerGroupHeartbeatResponseData joined = node.ask(
+                GroupRequests.joining(GroupsFixture.GROUP, NEWER_MEMBER).setSubscribedTopicNames(List.of(TOPIC)), 1);
+        assertThat(joined.errorCode()).isZero();
+        return new JoinGroupResponseData().setMemberId(NEWER_MEMBER).setGenerationId(joined.memberEpoch());
+    }
+
+    private Errors heartbeatInNewerProtocol(JoinGroupResponseData member) {
+        ConsumerGroupHeartbeatResponseData response = node.ask(
+                new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId(GroupsFixture.GROUP)
+                        .setMemberId(member.memberId())
+                        .setMemberEpoch(member.generationId()),
+                1);
+        if (response.errorCode() == 0) {
+            member.setGenerationId(response.memberEpoch());
+        }
+        return Errors.forCode(response.errorCode());
+    }
+
     private JoinGroupResponseData join(String memberId) {
         return join(memberId, "workers", new byte[0]);
     }
@@ -429,7 +508,7 @@ class LostOffsetsTest {
     private Errors commitAs(JoinGroupResponseData member, long offset) {
         var request =
                 request(offset, -1).setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
-        OffsetCommitResponseData response = node.ask(request, 5);
+        OffsetCommitResponseData response = node.ask(request, member.memberId().equals(NEWER_MEMBER) ? 9 : 5);
         return Errors.forCode(
                 response.topics().getFirst().partitions().getFirst().errorCode());
     }

@@ -27,8 +27,13 @@ final class LossMarks {
         if (isEpoch(committed)) {
             return committed;
         }
-        int epoch =
-                route.clientEpoch(cluster.topology().journal(route.journal()).epoch());
+        return of(
+                committed,
+                route.clientEpoch(cluster.topology().journal(route.journal()).epoch()));
+    }
+
+    /** For a commit without an epoch, whose consumer can have read nothing later than this one. */
+    static int of(int committed, int epoch) {
         return committed == 0 && Integer.MIN_VALUE + epoch < ZEROS_END ? Integer.MIN_VALUE + epoch : NO_EPOCH - epoch;
     }
 

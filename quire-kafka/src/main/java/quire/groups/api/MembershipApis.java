@@ -84,7 +84,7 @@ public final class MembershipApis {
         return coordinator
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     turn.admission().sync(request);
-                    turn.noteRejoining(request.memberId(), LossMarks.ofAll(broker.cluster()));
+                    turn.noteSync(request.memberId(), LossMarks.ofAll(broker.cluster()));
                     return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
                 })
                 .exceptionally(failure -> new SyncGroupResponseData()
@@ -149,6 +149,11 @@ public final class MembershipApis {
                 .ask(context.caller(), request.groupId(), turn -> {
                     RequestLimits.check(request);
                     turn.admission().heartbeat(turn.caller(), request);
+                    if (request.memberEpoch() == 0) {
+                        turn.noteFreshStart(request.memberId(), LossMarks.ofAll(broker.cluster()));
+                    } else if (request.memberEpoch() > 0 && turn.remindToRejoin(request.memberId())) {
+                        throw Errors.FENCED_MEMBER_EPOCH.exception("Its positions may lie beyond an accepted loss.");
+                    }
                     return turn.library().consumerGroupHeartbeat(caller(context), request);
                 })
                 .exceptionally(failure -> {

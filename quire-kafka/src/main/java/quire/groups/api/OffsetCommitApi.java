@@ -14,7 +14,6 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
-import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import quire.broker.Broker;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.coordinator.Futures;
@@ -25,9 +24,6 @@ import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
-import quire.model.Catalog;
-import quire.model.ClusterState;
-import quire.model.Route;
 import quire.model.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
@@ -103,14 +99,7 @@ public final class OffsetCommitApi {
         List<Unknown> unknown = new ArrayList<>();
         OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
         turn.admission().commit(known);
-        if (!LostOffsets.asksByItself(context) && mayBeBeyondALoss(turn, known)) {
-            // The member rejoins, and is told where the loss began.
-            throw Errors.ILLEGAL_GENERATION.exception();
-        }
-        keepMarksOfRepeats(
-                turn,
-                known,
-                LostOffsets.asksByItself(context) && !known.memberId().isEmpty());
+        new OldMarks(broker.cluster(), turn, context, known).keep();
         // The library would make a group even for a commit of nothing.
         CompletableFuture<Commit> committed = known.topics().isEmpty()
                 ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
@@ -122,58 +111,6 @@ public final class OffsetCommitApi {
                         (commit, synced) -> new Commit(
                                 refuse(unknown, synced, commit.response(), context.caller()), commit.written()),
                         context.executor());
-    }
-
-    /** Whether a member that knows no epochs has gone on from a position that it had before a loss was accepted. */
-    private boolean mayBeBeyondALoss(GroupTurn turn, OffsetCommitRequestData known) {
-        Catalog catalog = broker.cluster().catalog();
-        for (OffsetCommitRequestTopic asked : known.topics()) {
-            for (var commit : asked.partitions()) {
-                if (commit.committedLeaderEpoch() < LossMarks.NO_EPOCH
-                        && catalog.topic(asked.name()) instanceof Topic topic
-                        && TopicIds.of(topic).equals(asked.topicId())
-                        && turn.storedOffset(asked.name(), commit.partitionIndex()) instanceof OffsetAndMetadata stored
-                        && stored.topicId.equals(asked.topicId())
-                        && stored.leaderEpoch.orElse(0) < LossMarks.NO_EPOCH
-                        && LossMarks.mayBeFromBeforeALoss(
-                                stored.leaderEpoch.getAsInt(),
-                                broker.cluster(),
-                                catalog.routeOf(topic, commit.partitionIndex()))) {
-                    return turn.sendToRejoin(known.memberId(), LossMarks.ofAll(broker.cluster()));
-                }
-            }
-        }
-        return false;
-    }
-
-    /**
-     * A repeat is no further than before, so a new leader is no reason to write it, unless a loss may have come between.
-     *
-     * @param evenAcrossALoss for a member that isn't sent to rejoin, and whose application may repeat what it had before the loss
-     */
-    private void keepMarksOfRepeats(GroupTurn turn, OffsetCommitRequestData known, boolean evenAcrossALoss) {
-        ClusterState cluster = broker.cluster();
-        for (OffsetCommitRequestTopic asked : known.topics()) {
-            for (var commit : asked.partitions()) {
-                if (commit.committedLeaderEpoch() < LossMarks.NO_EPOCH
-                        && cluster.catalog().topic(asked.name()) instanceof Topic topic
-                        && TopicIds.of(topic).equals(asked.topicId())
-                        && turn.storedOffset(asked.name(), commit.partitionIndex()) instanceof OffsetAndMetadata stored
-                        && stored.topicId.equals(asked.topicId())
-                        && stored.committedOffset == commit.committedOffset()) {
-                    int mark = stored.leaderEpoch.orElse(LossMarks.NO_EPOCH);
-                    Route route = cluster.catalog().routeOf(topic, commit.partitionIndex());
-                    if (mark < LossMarks.NO_EPOCH
-                            && mark != commit.committedLeaderEpoch()
-                            && LossMarks.toShow(mark) == LossMarks.toShow(commit.committedLeaderEpoch())
-                            && (evenAcrossALoss
-                                    || !LossMarks.mayBeFromBeforeALoss(mark, cluster, route)
-                                    || LossMarks.ofAll(cluster) == 0)) {
-                        commit.setCommittedLeaderEpoch(mark);
-                    }
-                }
-            }
-        }
     }
 
     /**

@@ -1,21 +1,19 @@
 package quire.groups.coordinator;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
-import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,56 +73,38 @@ public final class GroupTurn {
         return joined;
     }
 
-    /**
-     * A member that keeps its partitions keeps its positions too, so that doesn't count, unless it will never do otherwise.
-     *
-     * @param losses stands for all that have been accepted so far, and is 0 if none has
-     */
-    public void noteRejoining(String memberId, long losses) {
-        if (losses != 0
-                && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
-                && (!keepsPartitions(member)
-                        || (shard.recalls.get(member) instanceof Recall recall && recall.noteIgnored()))) {
-            shard.recalls.remove(member);
-            shard.lossesAtJoining.put(member, losses);
+    /** @param losses stands for all that have been accepted so far, and is 0 if none has */
+    public void noteSync(String memberId, long losses) {
+        if (losses != 0 && shard.group(groupId) instanceof Group group) {
+            shard.rejoinings.noteSync(group, memberId, losses);
         }
     }
 
-    private static boolean keepsPartitions(ClassicGroupMember member) {
-        try {
-            return member.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)
-                    && member.supportedProtocols().stream()
-                            .map(protocol ->
-                                    ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(protocol.metadata())))
-                            .anyMatch(subscription ->
-                                    !subscription.ownedPartitions().isEmpty());
-        } catch (SchemaException _) {
-            return false;
+    /** For a member that joins in the consumer protocol, where it can own nothing. */
+    public void noteFreshStart(String memberId, long losses) {
+        if (losses != 0) {
+            shard.rejoinings.noteFreshStart(groupId, memberId, losses);
         }
     }
 
-    /**
-     * Returns whether it has yet to rejoin, and so must be refused. Only of a classic group's member. One that joined under
-     * another coordinator may be asked to do so again.
-     */
-    public boolean sendToRejoin(String memberId, long losses) {
-        if (shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
-                && shard.lossesAtJoining.getOrDefault(member, 0L) != losses) {
-            shard.recalls.computeIfAbsent(member, _ -> new Recall()).tell();
-            return true;
-        }
-        return false;
+    /** Whether this is a member, and isn't known to have given up its partitions since those losses. */
+    public boolean mayHaveOldPositions(String memberId, long losses) {
+        return shard.group(groupId) instanceof Group group
+                && shard.rejoinings.mayHaveOldPositions(group, memberId, losses);
+    }
+
+    /** Has its heartbeats refused until it gives up its partitions. Returns false if it never will. */
+    public boolean sendToRejoin(String memberId) {
+        return shard.rejoinings.recall(groupId, memberId);
     }
 
     /** Returns whether it was sent to rejoin and has yet to, and so must be told again. */
     public boolean remindToRejoin(String memberId) {
-        if (!shard.recalls.isEmpty()
-                && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
-                && shard.recalls.get(member) instanceof Recall recall) {
-            recall.tell();
-            return true;
-        }
-        return false;
+        return shard.rejoinings.remind(groupId, memberId);
+    }
+
+    public boolean isClassic() {
+        return shard.group(groupId) instanceof ClassicGroup;
     }
 
     public @Nullable OffsetAndMetadata storedOffset(String topic, int partition) {

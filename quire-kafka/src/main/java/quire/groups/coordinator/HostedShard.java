@@ -2,9 +2,7 @@ package quire.groups.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,8 +17,6 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorServices;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
-import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.jspecify.annotations.Nullable;
 import quire.groups.limits.Admission;
 import quire.groups.limits.GroupMemory;
@@ -49,10 +45,7 @@ final class HostedShard implements GroupWork {
     final ShardTenants tenants;
     final GroupTimers timers;
     final PatternTasks patterns;
-    /** Weak, since the library doesn't say when a member goes. */
-    final Map<ClassicGroupMember, Long> lossesAtJoining = new WeakHashMap<>();
-
-    final Map<ClassicGroupMember, Recall> recalls = new WeakHashMap<>();
+    final Rejoinings rejoinings = new Rejoinings();
 
     private final Library library;
     private final FairScheduler scheduler;
@@ -209,6 +202,7 @@ final class HostedShard implements GroupWork {
 
     private void measure(String groupId, boolean joined) {
         Group group = group(groupId);
+        rejoinings.forgetDeparted(groupId, group);
         if (group == null || group.isEmpty()) {
             patterns.abandon(groupId);
         }
@@ -222,13 +216,9 @@ final class HostedShard implements GroupWork {
         }
     }
 
-    private @Nullable Group group(String groupId) {
-        return Objects.requireNonNull(groups).maybeGroup(groupId, Long.MAX_VALUE);
-    }
-
     @Nullable
-    ClassicGroupMember classicMember(String groupId, String memberId) {
-        return group(groupId) instanceof ClassicGroup classic ? classic.member(memberId) : null;
+    Group group(String groupId) {
+        return Objects.requireNonNull(groups).maybeGroup(groupId, Long.MAX_VALUE);
     }
 
     private @Nullable String groupOfTimer(String key) {

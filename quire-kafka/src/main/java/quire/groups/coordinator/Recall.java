@@ -11,16 +11,17 @@ final class Recall {
     private boolean told;
     private int ignored;
 
-    void tell() {
-        told = true;
+    /** Returns whether it is any use. */
+    boolean tell() {
+        told = ignored < MAX_IGNORED;
+        return told;
     }
 
-    /** The member has rejoined with its partitions. Returns whether it is no use telling it again. */
-    boolean noteIgnored() {
+    /** The member has rejoined with its partitions. */
+    void noteIgnored() {
         if (told) {
             told = false;
             ignored++;
         }
-        return ignored >= MAX_IGNORED;
     }
 }
