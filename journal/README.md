@@ -276,7 +276,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [followers-that-answer-but-get-nothing](followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through
 - [a-follower-counts-what-was-trimmed](a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [existing-topics-called-absent](existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
-- [a-deleted-topics-offsets-count-a-moment-longer](a-deleted-topics-offsets-count-a-moment-longer.md): open; a commit just after a deletion can be refused for `group-bytes`
+- [a-deleted-topics-offsets-count-a-moment-longer](a-deleted-topics-offsets-count-a-moment-longer.md): a commit just after a deletion was refused for good for `group-bytes`
+- [a-departed-shard-counts-a-moment-longer](a-departed-shard-counts-a-moment-longer.md): groups that had gone to another node still counted against their tenant
 - [a-java-member-repeats-an-old-commit](a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-late-commit-hides-a-loss](a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
 - [a-hang-up-read-byte-by-byte](a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s

@@ -6,6 +6,7 @@ import static quire.groups.GroupsFixture.OTHER_NODE;
 import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.eventually;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +16,13 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.groups.coordinator.Shards;
 import quire.kafka.InMemoryBroker;
+import quire.kafka.InternalTopics;
 import quire.model.Change;
 import quire.model.JournalRow;
 import quire.model.Quota;
+import quire.model.Topic;
 
 /** A quota's refusal stops a consumer for good, so it must not come from a catalog that is out of date. */
 class StaleGroupQuotaTest {
@@ -93,15 +96,27 @@ class StaleGroupQuotaTest {
     }
 
     @Test
-    @ExpectedToFail
-    void aDeletedTopicsOffsetsRefuseNoCommitForGood() {
+    void aShardThatHasGoneToAnotherNodeRefusesNoMemberForGood() {
         groups.send(GroupRequests.joining(GROUP, "one").setMemberEpoch(-1), 1).join();
-        long old = groups.broker.createTopic("acme.old", 500).number();
-        eventually(() -> groups.tryCommit("acme.old", 500, 1).join(), Errors.NONE::equals);
-        groups.broker.putTenant(
-                "acme",
-                GroupRequests.login("acme"),
-                Map.of(Quota.GROUP_BYTES, groups.stats().usedBytes() / 2));
+        Topic shards = groups.topic(InternalTopics.GROUPS);
+        String other = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "acme.group" + number)
+                .filter(name -> shards.birthJournal(Shards.shardOf(name, shards)) != groups.journal())
+                .findFirst()
+                .orElseThrow();
+        var joining = GroupRequests.joining(other, "one").setSubscribedTopicNames(List.of(TOPIC));
+        eventually(
+                () -> groups.<ConsumerGroupHeartbeatResponseData>ask(joining, 1).errorCode(), code -> code == 0);
+        int journal = shards.birthJournal(Shards.shardOf(other, shards));
+
+        assertThat(joinBeforeHearingOf(() -> groups.broker.setLeader(journal, OTHER_NODE), List.of(TOPIC)))
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        eventually(() -> join("two").join(), Errors.NONE::equals);
+    }
+
+    @Test
+    void aDeletedTopicsOffsetsRefuseNoCommitForGood() {
+        long old = fillTheBytesWithOffsets(500);
         var sync = new CompletableFuture<Boolean>();
         groups.broker.synced = sync;
         CompletableFuture<Errors> committed = groups.tryCommit(TOPIC, 1, 1);
@@ -112,6 +127,42 @@ class StaleGroupQuotaTest {
         groups.commit(1);
 
         assertThat(committed.join()).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    @Test
+    void norWhileTheyGoOverSeveralTurns() {
+        long old = fillTheBytesWithOffsets(9000);
+        groups.broker.holdAppends(true);
+        groups.broker.change(new Change.RemoveTopic(old));
+        eventually(groups.broker::heldAppends, held -> held > 0);
+
+        CompletableFuture<Errors> committed = groups.tryCommit(TOPIC, 1, 1);
+
+        assertThat(committed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        groups.broker.holdAppends(false);
+        groups.commit(1);
+    }
+
+    @Test
+    void aTrueRefusalIsFinalAgainOnceTheyHaveGone() {
+        fillTheBytesWithOffsets(500);
+
+        groups.recreateTopic();
+        groups.failOver();
+
+        eventually(() -> groups.tryCommit(TOPIC, 1, 1).join(), Errors.GROUP_AUTHORIZATION_FAILED::equals);
+    }
+
+    /** Returns the number of their topic. */
+    private long fillTheBytesWithOffsets(int partitions) {
+        groups.send(GroupRequests.joining(GROUP, "one").setMemberEpoch(-1), 1).join();
+        long old = groups.broker.createTopic("acme.old", partitions).number();
+        eventually(() -> groups.tryCommit("acme.old", partitions, 1).join(), Errors.NONE::equals);
+        groups.broker.putTenant(
+                "acme",
+                GroupRequests.login("acme"),
+                Map.of(Quota.GROUP_BYTES, groups.stats().usedBytes() / 2));
+        return old;
     }
 
     private Errors joinBeforeHearingOf(Runnable change, List<String> topics) {

@@ -36,6 +36,7 @@ final class CatalogFeed {
     private final Worker worker;
     private final Consumer<List<DeletedTopic>> onDeletion;
     private final Queue<String> changedNames = new ConcurrentLinkedQueue<>();
+    private final Queue<DeletedTopic> deletions = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private TopicsSnapshot topics = TopicsSnapshot.empty(0);
 
@@ -64,6 +65,12 @@ final class CatalogFeed {
         }
     }
 
+    /** The same. Each is passed on exactly once, since offsets may be committed before the library hears of their topic. */
+    void deleted(Topic topic) {
+        deletions.add(new DeletedTopic(TopicIds.of(topic), topic.name()));
+        changed(topic.name());
+    }
+
     /** Completes once the library has every change that was reported before the call. */
     CompletableFuture<Void> caughtUp() {
         return CompletableFuture.runAsync(this::publishChanges, worker::run);
@@ -71,18 +78,20 @@ final class CatalogFeed {
 
     private void publishChanges() {
         scheduled.set(false);
+        List<DeletedTopic> deleted = new ArrayList<>();
+        for (DeletedTopic topic = deletions.poll(); topic != null; topic = deletions.poll()) {
+            deleted.add(topic);
+        }
         Set<String> names = new LinkedHashSet<>();
         for (String name = changedNames.poll(); name != null; name = changedNames.poll()) {
             names.add(name);
         }
         var delta = new Delta(new HashSet<>(), new HashSet<>(), topics);
-        List<DeletedTopic> deleted = new ArrayList<>();
         for (String name : names) {
             TopicMetadata known = topics.topicMetadata(name).orElse(null);
             Topic now = catalog.topic(name);
             if (known != null && (now == null || !known.id().equals(TopicIds.of(now)))) {
                 delta.deletedTopicIds.add(known.id());
-                deleted.add(new DeletedTopic(known.id(), name));
                 topics = topics.without(known);
             }
             if (now != null) {
@@ -92,7 +101,7 @@ final class CatalogFeed {
         }
         if (!names.isEmpty()) {
             library.runtime().onMetadataUpdate(delta, topics);
-            onDeletion.accept(deleted);
         }
+        onDeletion.accept(deleted);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
@@ -117,13 +118,14 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         int shard = Shards.shardOf(groupId, topic);
         Shards running = shards;
         HostedShard hosted = running == null ? null : running.serving(shard);
-        if (hosted == null) {
+        if (running == null || hosted == null) {
             return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
         }
         long quotasVersion = quotasVersion();
         Topology topology = broker.cluster().topology();
+        BooleanSupplier holdsAsMuch = running.watchHoldingsOf(Topic.tenantOf(groupId));
         CompletableFuture<T> asked = hosted.ask(caller, groupId, question)
-                .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion, topic, topology));
+                .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion, topic, topology, holdsAsMuch));
         return asked.handle((answer, failure) -> failure == null
                         ? safeWhenStale.test(answer)
                         : Errors.maybeUnwrapException(failure) instanceof RetriableException)
@@ -137,7 +139,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
      * of metadata don't count, or a busy cluster would put off true refusals.
      */
     private <T> CompletableFuture<T> checkQuotas(
-            Throwable failure, long appliedVersion, Topic shardTopic, Topology applied) {
+            Throwable failure, long appliedVersion, Topic shardTopic, Topology applied, BooleanSupplier holdsAsMuch) {
         Throwable cause = Errors.maybeUnwrapException(failure);
         if (!(cause instanceof GroupAuthorizationException || cause instanceof GroupMaxSizeReachedException)) {
             return CompletableFuture.failedFuture(failure);
@@ -146,6 +148,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                 .thenComposeAsync(
                         synced -> synced
                                         && quotasVersion() == appliedVersion
+                                        && holdsAsMuch.getAsBoolean()
                                         && Shards.nodesStoodInFor(broker)
                                                 <= Shards.nodesStoodInFor(broker, shardTopic, applied)
                                         && !(cause instanceof AbsentTopicsException absent

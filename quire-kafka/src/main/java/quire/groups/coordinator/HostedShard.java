@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
@@ -170,19 +171,21 @@ final class HostedShard implements GroupWork {
      * Deletes the offsets of a tenant's deleted topics, a turn's worth at a time. Any thread. If that fails they are still
      * never served, since they bear their topic's id, and the next loading drops them.
      */
-    void deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
-        activated.thenRun(() -> scheduler.trySubmit(
-                tenant,
-                () -> write(null, () -> {
-                    var tombstones = Objects.requireNonNull(state)
-                            .onTopicsDeleted(topics)
-                            .records();
-                    if (tombstones.size() > TOMBSTONES_PER_TURN) {
-                        deleteOffsetsOf(tenant, topics);
-                    }
-                    return new CoordinatorResult<>(
-                            tombstones.subList(0, Math.min(tombstones.size(), TOMBSTONES_PER_TURN)), false);
-                })));
+    CompletableFuture<Void> deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
+        var more = new AtomicBoolean();
+        Supplier<CoordinatorResult<Void, CoordinatorRecord>> some = () -> {
+            var tombstones =
+                    Objects.requireNonNull(state).onTopicsDeleted(topics).records();
+            more.set(tombstones.size() > TOMBSTONES_PER_TURN);
+            return new CoordinatorResult<>(
+                    tombstones.subList(0, Math.min(tombstones.size(), TOMBSTONES_PER_TURN)), false);
+        };
+        return activated
+                // It waits for its tenant's turn first.
+                .thenRunAsync(() -> {}, scheduler.laneOf(tenant))
+                .thenComposeAsync(_ -> write(null, some), scheduler.laneOf(EXPIRY_LANE))
+                .thenCompose(
+                        _ -> more.get() ? deleteOffsetsOf(tenant, topics) : CompletableFuture.completedFuture(null));
     }
 
     Admission admission(String groupId) {
@@ -228,6 +231,7 @@ final class HostedShard implements GroupWork {
     /** The result completes when no append of this loading is outstanding. */
     CompletableFuture<Void> close() {
         closed = true;
+        activated.cancel(false);
         timers.close();
         CompletableFuture<Void> settled = log.end();
         library.unload(this);

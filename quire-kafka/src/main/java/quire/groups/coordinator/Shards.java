@@ -3,10 +3,13 @@ package quire.groups.coordinator;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -48,6 +51,8 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     private final Executor housekeeping;
     private final CatalogFeed feed;
     private final List<Shard> shards;
+    private final Removals removals = new Removals();
+    private final AtomicLong unloadings = new AtomicLong();
 
     private Shards(Broker broker, Topic topic, Worker worker, GroupMemory memory, Duration expiryCheckInterval) {
         this.broker = broker;
@@ -94,11 +99,28 @@ public final class Shards implements Broker.Listener, AutoCloseable {
                 .collect(Collectors.groupingBy(each -> Topic.tenantOf(each.name())))
                 .forEach((tenant, topics) -> topics.stream()
                         .gather(Gatherers.windowFixed(DELETED_TOPICS_PER_TURN))
-                        .forEach(some -> shards.forEach(shard -> {
-                            if (shard.hosted instanceof HostedShard hosted) {
-                                hosted.deleteOffsetsOf(tenant, some);
-                            }
-                        })));
+                        .forEach(some -> deleteOffsetsOf(tenant, some)));
+    }
+
+    private void deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
+        var deletions = shards.stream()
+                .map(shard -> shard.hosted)
+                .filter(Objects::nonNull)
+                .map(hosted -> hosted.deleteOffsetsOf(tenant, topics));
+        CompletableFuture.allOf(deletions.toArray(CompletableFuture[]::new))
+                .whenComplete((_, _) -> removals.end(tenant, topics.size()));
+    }
+
+    /**
+     * The result tells whether all that has counted against the tenant's quotas since this call still should. Deleted topics'
+     * offsets shouldn't, nor the groups of shards that have gone to other nodes. Any thread.
+     */
+    BooleanSupplier watchHoldingsOf(String tenant) {
+        long removed = removals.ended(tenant);
+        long unloaded = unloadings.get();
+        return () -> removals.noneSince(tenant, removed)
+                && shards.stream().noneMatch(Shard::isLeaving)
+                && unloadings.get() == unloaded;
     }
 
     private void runAfter(Duration delay, Runnable task) {
@@ -154,9 +176,12 @@ public final class Shards implements Broker.Listener, AutoCloseable {
 
     @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
-        Topic changed = after == null ? before : after;
-        if (changed != null) {
-            feed.changed(changed.name());
+        if (before != null && (after == null || after.number() != before.number())) {
+            removals.begin(Topic.tenantOf(before.name()));
+            feed.deleted(before);
+        }
+        if (after != null) {
+            feed.changed(after.name());
         }
     }
 
@@ -235,11 +260,20 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         }
 
         private void unload() {
-            HostedShard shard = hosted;
-            hosted = null;
-            if (shard != null) {
+            if (hosted instanceof HostedShard shard) {
+                unloadings.incrementAndGet();
+                hosted = null;
                 settled = shard.close();
             }
+        }
+
+        boolean isLeaving() {
+            return hosted != null
+                    && broker.cluster()
+                                    .topology()
+                                    .journal(topic.birthJournal(index))
+                                    .leader()
+                            != broker.nodeId();
         }
     }
 
