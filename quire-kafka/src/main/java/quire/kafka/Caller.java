@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 import quire.model.Login;
@@ -38,8 +39,18 @@ public record Caller(KafkaPrincipal principal, @Nullable String tenant) {
         }
     }
 
-    public static Caller operator(String login) {
-        return new Caller(new KafkaPrincipal(LOGIN, login), null);
+    private static final class OperatorPrincipal extends KafkaPrincipal {
+        final BooleanSupplier hasLogin;
+
+        OperatorPrincipal(String login, BooleanSupplier hasLogin) {
+            super(LOGIN, login);
+            this.hasLogin = hasLogin;
+        }
+    }
+
+    /** @param hasLogin whether the login is known to be valid still; quick, and for any thread */
+    public static Caller operator(String login, BooleanSupplier hasLogin) {
+        return new Caller(new OperatorPrincipal(login, hasLogin), null);
     }
 
     public static Caller tenant(String login, Tenant tenant, Tenants tenants) {
@@ -73,9 +84,12 @@ public record Caller(KafkaPrincipal principal, @Nullable String tenant) {
 
     /**
      * Whether its tenant lives on, but has been suspended or no longer has this login. A request starts by whatever catalog
-     * the node has, so ask this again after a sync.
+     * the node has, so ask this again after a sync. An operator counts as revoked unless it is known not to be.
      */
     public boolean isRevoked() {
+        if (principal instanceof OperatorPrincipal operator) {
+            return !operator.hasLogin.getAsBoolean();
+        }
         return principal instanceof TenantPrincipal known
                 && known.login != null
                 && (!known.login.equals(known.tenants.login(known.getName()))

@@ -16,7 +16,9 @@ public final class Logins {
         /** The password was right. */
         SUSPENDED,
         /** The password wasn't looked at. */
-        TOO_MANY_FAILURES
+        TOO_MANY_FAILURES,
+        /** Nor was it here: the operators' file hasn't been read lately. */
+        UNSURE
     }
 
     /** @param login null if there is none of that name, and then the verifier is a decoy */
@@ -50,6 +52,9 @@ public final class Logins {
         if (!failures.allows(from, claim.name(), System.nanoTime())) {
             return Verdict.TOO_MANY_FAILURES;
         }
+        if (!knowsOf(claim.name())) {
+            return Verdict.UNSURE;
+        }
         if (evidence.test(claim.verifier())
                 && claim.login() != null
                 && claim.login().equals(find(claim.name()))) {
@@ -72,13 +77,21 @@ public final class Logins {
         return Verdict.WRONG;
     }
 
-    /** False once it has been revoked, or given a new password, and while its tenant is suspended. */
+    /** False once it has been revoked or given a new password, while its tenant is suspended, and while we can't tell. */
     public boolean isCurrent(Login login) {
-        return login.equals(find(login.name())) && !tenants.isSuspended(login.tenant());
+        return knowsOf(login.name()) && login.equals(find(login.name())) && !tenants.isSuspended(login.tenant());
+    }
+
+    private boolean knowsOf(String name) {
+        return !isOperator(name) || tls.folder().knowsOperators();
+    }
+
+    private static boolean isOperator(String name) {
+        return Login.tenantOf(name).equals(Tenant.OPERATOR);
     }
 
     private @Nullable Login find(String name) {
-        return Login.tenantOf(name).equals(Tenant.OPERATOR)
+        return isOperator(name)
                 ? tls.folder().operators().logins().get(name)
                 : tenants.login(name);
     }

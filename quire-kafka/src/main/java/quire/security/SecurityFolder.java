@@ -16,12 +16,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node uses of its security folder. Certificates that aren't fit are passed over, and the old ones kept. The
- * operators are always those of the file as it is now. Only one thread may reload; any may ask.
+ * operators are those of the file's last reading. Each of the two is reloaded by one thread at a time; any may ask.
  */
 public final class SecurityFolder {
     private static final Logger LOG = LoggerFactory.getLogger(SecurityFolder.class);
     private static final Duration NOTICE = Duration.ofDays(14);
     private static final Duration REMINDER = Duration.ofHours(6);
+
+    /** A revocation takes effect within this, even if the node is paused or the file's disk hangs. */
+    private static final Duration OPERATORS_TRUSTED_FOR = Duration.ofSeconds(2);
 
     private final Path path;
     private final String host;
@@ -33,6 +36,7 @@ public final class SecurityFolder {
     private final String whichLibrary;
     private volatile CertificateSet certificates;
     private volatile Operators operators;
+    private volatile long operatorsReadAtNanos;
     private volatile String whyPassedOver = "";
     private List<String> logged = List.of();
     private Instant loggedAt = Instant.EPOCH;
@@ -43,6 +47,7 @@ public final class SecurityFolder {
         this.host = host;
         this.clock = clock;
         certificates = CertificateSet.of(CertificateSet.readFiles(path), Map.of(), host, clock.instant());
+        operatorsReadAtNanos = System.nanoTime();
         operators = Operators.read(path.resolve(Secrets.OPERATORS), new byte[0]);
         if (!operators.flaws().isEmpty()) {
             throw new IOException(operators.flaws().getFirst());
@@ -55,14 +60,19 @@ public final class SecurityFolder {
                         : ", but for clients by " + forClients().describe());
     }
 
-    void reload() {
+    void reloadOperators() {
         Operators before = operators;
+        long began = System.nanoTime();
         operators = Operators.read(path.resolve(Secrets.OPERATORS), before.decoySecret());
+        operatorsReadAtNanos = began;
         if (!operators.logins().equals(before.logins())) {
             audit(path.resolve(Secrets.OPERATORS), "done");
         }
+    }
+
+    void reloadCertificates() {
         try {
-            reloadCertificates(CertificateSet.readFiles(path));
+            renew(CertificateSet.readFiles(path));
             whyPassedOver = "";
         } catch (IOException | RuntimeException e) {
             String reason = String.valueOf(e.getMessage());
@@ -79,7 +89,7 @@ public final class SecurityFolder {
         }
     }
 
-    private void reloadCertificates(Map<String, String> files) throws IOException {
+    private void renew(Map<String, String> files) throws IOException {
         try {
             use(files, path);
         } catch (IOException unfit) {
@@ -168,6 +178,11 @@ public final class SecurityFolder {
 
     Engines forClients() {
         return certificates.forClients().contextAt(clock.instant()).engines(library);
+    }
+
+    /** Whether the last reading is recent enough to go by. Ask this first, and then for {@link #operators}. */
+    boolean knowsOperators() {
+        return System.nanoTime() - operatorsReadAtNanos < OPERATORS_TRUSTED_FOR.toNanos();
     }
 
     Operators operators() {

@@ -20,9 +20,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 
-/** Secures a node's new connections with whatever its {@link SecurityFolder} holds now, which it looks at every 2 s. */
+/** Secures a node's new connections with whatever its {@link SecurityFolder} holds now, which it keeps reloading. */
 public final class Tls implements AutoCloseable {
     private static final int RELOAD_SECONDS = 2;
+    private static final int OPERATORS_RELOAD_MILLIS = 250;
     private static final int QUEUED_DIALS = 2048;
 
     static {
@@ -41,8 +42,9 @@ public final class Tls implements AutoCloseable {
             new ArrayBlockingQueue<>(QUEUED_DIALS),
             Thread.ofPlatform().name("tls-dialling").daemon().factory());
 
-    private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("tls-reload").daemon().factory());
+    /** Two threads, so that certificates that are slow to read lock no operator out. */
+    private final ScheduledExecutorService reloader = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("tls-reload").daemon().factory());
 
     private Tls(SecurityFolder folder) {
         this.folder = folder;
@@ -55,7 +57,9 @@ public final class Tls implements AutoCloseable {
     public static Tls watch(Path path, String host, TlsLibrary wanted) throws IOException {
         try {
             Tls tls = new Tls(new SecurityFolder(path, host, InstantSource.system(), wanted));
-            tls.reloader.scheduleWithFixedDelay(tls.folder::reload, 0, RELOAD_SECONDS, TimeUnit.SECONDS);
+            tls.reloader.scheduleWithFixedDelay(tls.folder::reloadCertificates, 0, RELOAD_SECONDS, TimeUnit.SECONDS);
+            tls.reloader.scheduleWithFixedDelay(
+                    tls.folder::reloadOperators, 0, OPERATORS_RELOAD_MILLIS, TimeUnit.MILLISECONDS);
             return tls;
         } catch (IOException e) {
             throw new IOException("can't use the security folder " + path + ": " + e.getMessage(), e);

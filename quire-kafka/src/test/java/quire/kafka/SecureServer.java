@@ -62,18 +62,23 @@ final class SecureServer implements AutoCloseable {
     }
 
     SecureServer(Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library) throws IOException {
-        this(limits, groupHandlers, library, FrontDoor.NONE);
+        this(limits, groupHandlers, library, FrontDoor.NONE, FOLDER);
     }
 
     SecureServer(FrontDoor frontDoor) throws IOException {
-        this(Limits.USUAL, null, TlsLibrary.BORINGSSL, frontDoor);
+        this(Limits.USUAL, null, TlsLibrary.BORINGSSL, frontDoor, FOLDER);
+    }
+
+    /** @param folder from {@link #makeFolder}, for a test that changes it */
+    SecureServer(Path folder) throws IOException {
+        this(Limits.USUAL, null, TlsLibrary.BORINGSSL, FrontDoor.NONE, folder);
     }
 
     private SecureServer(
-            Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library, FrontDoor frontDoor)
+            Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library, FrontDoor frontDoor, Path folder)
             throws IOException {
         groups = Groups.start(broker, frontDoor);
-        tls = Tls.watch(FOLDER, "127.0.0.1", library);
+        tls = Tls.watch(folder, "127.0.0.1", library);
         server = KafkaServer.start(
                 TestServer.config(port, new NewTopics(true, 1), limits, frontDoor),
                 broker,
@@ -84,7 +89,7 @@ final class SecureServer implements AutoCloseable {
         setQuotas("mallory", Map.of());
     }
 
-    private static Path makeFolder() {
+    static Path makeFolder() {
         try {
             Path folder = Files.createTempDirectory("quire-security");
             folder.toFile().deleteOnExit();
@@ -95,6 +100,11 @@ final class SecureServer implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** As when the node wakes from a pause, and serves a request before it gets to that. */
+    void stopReadingTheFolder() {
+        tls.close();
     }
 
     void setQuotas(String tenant, Map<Quota, Long> quotas) {

@@ -95,6 +95,9 @@ final class Doorkeeper {
             case WRONG, SUSPENDED -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
             case TOO_MANY_FAILURES ->
                 throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
+            case UNSURE ->
+                throw new ApiException(
+                        ApiException.UNAVAILABLE, "this node hasn't been able to read its operators' file lately; try again");
             case ACCEPTED -> {
                 if (!Login.tenantOf(given.name()).equals(Tenant.OPERATOR)) {
                     Audit.refusal(given.name(), from.getHostAddress(), "use the HTTP API", "not an operator");

@@ -75,6 +75,10 @@ final class Guest implements Visitor {
 
     @Override
     public boolean isRevoked() {
+        if (caller.isUnrestricted()) {
+            // An operator's login is in a file, of which the tenants' version says nothing.
+            return caller.isRevoked();
+        }
         long version = lobby.tenants.version();
         if (login == null || version == tenantsVersionChecked) {
             return false;

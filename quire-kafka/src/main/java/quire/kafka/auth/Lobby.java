@@ -58,7 +58,7 @@ public final class Lobby implements Visitor.Reception {
     @Nullable
     Caller callerFor(Login login) {
         if (login.tenant().equals(Tenant.OPERATOR)) {
-            return Caller.operator(login.name());
+            return Caller.operator(login.name(), () -> logins.isCurrent(login));
         }
         Tenant tenant = tenants.named(login.tenant());
         return tenant != null && tenant.logins().contains(login) ? Caller.tenant(login.name(), tenant, tenants) : null;

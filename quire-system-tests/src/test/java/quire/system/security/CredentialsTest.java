@@ -1,5 +1,8 @@
 package quire.system.security;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quire.system.security.LoneNode.LONG;
@@ -75,6 +78,25 @@ class CredentialsTest {
         assertThat(Distribution.run("operator", "revoke", "operator.bob", "--file", operators.toString())
                         .err())
                 .contains("has no login");
+    }
+
+    @Test
+    void overHttpNoOperatorGetsInWhileTheFileCannotBeReadAgain() throws Exception {
+        Path operators = node.start().security.resolve("operators");
+        awaitStatus("operator.ada", 200);
+
+        // Reading a pipe hangs, as a disk may.
+        Path pipe = node.security.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        Files.move(pipe, operators, StandardCopyOption.ATOMIC_MOVE);
+        Thread.sleep(Duration.ofSeconds(2));
+        assertThat(node.get("/api/node", "operator.ada")).startsWith("HTTP/1.1 503");
+
+        Path hung = Files.move(operators, pipe);
+        Files.write(operators, List.of("operator.bob:" + VERIFIER));
+        FileChannel.open(hung, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+        awaitStatus("operator.bob", 200);
+        awaitStatus("operator.ada", 401);
     }
 
     @Test
