@@ -75,6 +75,10 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
                 && !request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith(Json.TYPE)) {
             throw new ApiException(ApiException.BAD_REQUEST, "a POST needs the header Content-Type: " + Json.TYPE);
         }
+        // Once decoded, "with-topics=" from a script's unset variable would be the bare flag.
+        if (method.equals("POST") && (request.uri() + "&").contains("=&")) {
+            throw new ApiException(ApiException.BAD_REQUEST, "a parameter has an empty value");
+        }
         try {
             var uri = new QueryStringDecoder(request.uri());
             String path = uri.path();

@@ -43,7 +43,7 @@ final class OperatorMove {
         if (request.has("journal") == request.has("node")) {
             throw new ApiException(ApiException.BAD_REQUEST, "give either a journal or a node to move to");
         }
-        if (request.has("dry-run")) {
+        if (request.flag("dry-run")) {
             return run(node, request);
         }
         String action = "MovePartitions" + request.parameters();
@@ -64,7 +64,7 @@ final class OperatorMove {
         Topic topic = node.syncedTopic(request.text("name"));
         var move = new OperatorMove(node, topic, indexesOf(topic, request));
         int target = request.has("journal") ? request.number("journal") : move.journalLedBy(request.number("node"));
-        MoveReport plan = move.plan(target, request.has("dry-run"));
+        MoveReport plan = move.plan(target, request.flag("dry-run"));
         if (!plan.dryRun()) {
             move.commitRoutes(target);
             move.awaitService();

@@ -10,6 +10,18 @@ record Request(String method, String path, Map<String, List<String>> parameters,
         return parameters.containsKey(name);
     }
 
+    /** On if it is given bare or as true. Anything unclear is refused, since a flag may say what to delete. */
+    boolean flag(String name) {
+        List<String> values = parameters.getOrDefault(name, List.of());
+        if (values.stream().allMatch("false"::equals)) {
+            return false;
+        }
+        if (values.stream().allMatch(value -> value.isEmpty() || value.equals("true"))) {
+            return true;
+        }
+        throw new ApiException(ApiException.BAD_REQUEST, name + " must be either true or false");
+    }
+
     <T> T json(Class<T> type) {
         try {
             return Json.read(body, type);

@@ -41,7 +41,7 @@ final class Routes {
                 health.report().thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
-            case "GET /api/node" -> within(reports, () -> Response.json(NodeReport.take(node, request.has("links"))));
+            case "GET /api/node" -> within(reports, () -> Response.json(NodeReport.take(node, request.flag("links"))));
             case "GET /api/cluster" -> surveying(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> surveying(() -> Response.json(safeToStop(request.number("node"))));
             case "GET /api/stray-nodes" -> surveying(() -> Response.json(StrayNodes.find(node)));

@@ -122,7 +122,7 @@ record TenantRoutes(NodeView node, Orders orders) {
 
     AdminCommand delete(Request request) {
         return new TenantCommand.Delete(
-                TenantReport.of(request.text("name"), node.syncedCatalog()).name(), request.has("with-topics"));
+                TenantReport.of(request.text("name"), node.syncedCatalog()).name(), request.flag("with-topics"));
     }
 
     static AdminCommand setSuspended(Request request, boolean suspended) {

@@ -103,6 +103,27 @@ class HttpTest {
     }
 
     @Test
+    void aFlagThatIsNotTrueDeletesNothing() throws IOException {
+        CLUSTER.quire("tenant", "create", "keep").checked();
+        CLUSTER.createTopic("keep.orders", 1);
+        String delete = "/api/tenant/delete?name=keep&with-topics=";
+
+        assertThat(post(delete + "false")).isEqualTo(409);
+        for (String unclear : List.of("", "0", "no", "true&with-topics=false")) {
+            assertThat(post(delete + unclear)).as(unclear).isEqualTo(400);
+        }
+        assertThat(CLUSTER.quire("topic", "list", "keep.").checked()).isEqualTo("keep.orders\n");
+        assertThat(post(delete + "true")).isEqualTo(200);
+    }
+
+    private static int post(String path) throws IOException {
+        var call = (HttpURLConnection) URI.create("http://" + CLUSTER.node(1).httpAddress() + path).toURL().openConnection();
+        call.setRequestMethod("POST");
+        call.setRequestProperty("Content-Type", "application/json");
+        return call.getResponseCode();
+    }
+
+    @Test
     void badRequestsAreRefusedWithAReason() {
         assertThat(CLUSTER.node(1).get("/api/safe-to-stop?node=x").body()).isEqualTo("node must be a whole number\n");
         assertThat(CLUSTER.node(1).get("/api/safe-to-stop?node=9").body()).isEqualTo("there is no node 9\n");
