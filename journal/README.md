@@ -265,6 +265,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-lowered-size-limit](a-lowered-size-limit.md): a trim by the old `retention.bytes` hid a lower one
 - [a-reused-name-called-unknown](a-reused-name-called-unknown.md): a woken leader denied a topic that existed
 - [a-revoked-login-at-a-woken-node](a-revoked-login-at-a-woken-node.md): a request's sync brought the revocation, and nothing looked
+- [a-revoked-operator-at-a-woken-node](a-revoked-operator-at-a-woken-node.md): an old reading of the operators' file still said yes
+- [two-revocations-at-once](two-revocations-at-once.md): both succeeded, and one login stayed
+- [a-flag-given-as-false](a-flag-given-as-false.md): `with-topics=false` deleted a tenant's topics
 - [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good
 - [a-waiting-fetch-across-a-recreation](a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's
 - [final-refusals-from-stale-state](final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held

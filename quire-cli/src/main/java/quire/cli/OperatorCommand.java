@@ -1,12 +1,16 @@
 package quire.cli;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +26,9 @@ import quire.security.Verifier;
         description = "Manage the logins of operators, which are in a file on every node.",
         subcommands = {OperatorCommand.Add.class, OperatorCommand.Revoke.class})
 final class OperatorCommand {
+    private static final Duration LOCK_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration LOCK_RETRY = Duration.ofMillis(20);
+
     @Command(
             name = "add",
             description =
@@ -75,11 +82,7 @@ final class OperatorCommand {
 
         @Override
         public Integer call() throws IOException {
-            List<String> lines = linesOf(file);
-            if (!lines.removeIf(line -> isFor(login, line))) {
-                throw new CommandFailure(file + " has no login " + login);
-            }
-            write(file, lines);
+            revoke(login, file);
             output.print(Map.of("revoked", login), () -> "Revoked " + login + " in " + file + ".");
             return 0;
         }
@@ -88,22 +91,52 @@ final class OperatorCommand {
     /** Returns the new password. */
     static String add(String login, Path file) throws IOException {
         String password = Verifier.newPassword();
-        List<String> lines = linesOf(file);
-        lines.removeIf(line -> isFor(login, line));
-        lines.add(login + ":" + Verifier.of(password).encode());
-        write(file, lines);
+        String entry = login + ":" + Verifier.of(password).encode();
+        edit(file, lines -> {
+            lines.removeIf(line -> isFor(login, line));
+            lines.add(entry);
+        });
         return password;
     }
 
-    private static List<String> linesOf(Path file) throws IOException {
-        return new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
+    static void revoke(String login, Path file) throws IOException {
+        edit(file, lines -> {
+            if (!lines.removeIf(line -> isFor(login, line))) {
+                throw new CommandFailure(file + " has no login " + login);
+            }
+        });
     }
 
     private static boolean isFor(String login, String line) {
         return line.strip().startsWith(login + ":");
     }
 
-    private static void write(Path file, List<String> lines) throws IOException {
-        Secrets.writeForNode(file, String.join("\n", lines) + "\n");
+    /** One at a time, or the later of two edits would write back the login that the other has revoked. */
+    private static void edit(Path file, Consumer<List<String>> change) throws IOException {
+        Path lock = lock(Files.exists(file) ? file.toRealPath() : file);
+        try {
+            List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
+            change.accept(lines);
+            Secrets.writeForNode(file, String.join("\n", lines) + "\n");
+        } finally {
+            Files.deleteIfExists(lock);
+        }
+    }
+
+    /** The file itself can't be locked, since each edit replaces it. */
+    private static Path lock(Path file) throws IOException {
+        Path lock = file.resolveSibling(file.getFileName() + ".lock");
+        long began = System.nanoTime();
+        while (true) {
+            try {
+                return Files.createFile(lock);
+            } catch (FileAlreadyExistsException _) {
+                if (System.nanoTime() - began > LOCK_PATIENCE.toNanos()) {
+                    throw new CommandFailure("nothing was changed, since another command holds " + lock
+                            + "; if none is running, remove it");
+                }
+                LockSupport.parkNanos(LOCK_RETRY.toNanos());
+            }
+        }
     }
 }

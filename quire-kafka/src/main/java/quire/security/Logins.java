@@ -91,8 +91,6 @@ public final class Logins {
     }
 
     private @Nullable Login find(String name) {
-        return isOperator(name)
-                ? tls.folder().operators().logins().get(name)
-                : tenants.login(name);
+        return isOperator(name) ? tls.folder().operators().logins().get(name) : tenants.login(name);
     }
 }

@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import org.apache.kafka.common.message.MetadataRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -41,7 +41,8 @@ class RevokedOperatorTest {
         node.stopReadingTheFolder();
         revoke();
 
-        assertThat(SecureServer.errorsIn(tenant.call(LISTING, ApiMessage.class))).isEmpty();
+        assertThat(SecureServer.errorsIn(tenant.call(LISTING, ApiMessage.class)))
+                .isEmpty();
         tenant.close();
         operator.send(deletion(), 5);
         assertNothingCameOfIt();
@@ -70,7 +71,8 @@ class RevokedOperatorTest {
     void anOperatorThatIsNotRevokedStaysConnected() throws Exception {
         Thread.sleep(PROMISED.plusMillis(500));
 
-        assertThat(SecureServer.errorsIn(operator.call(LISTING, ApiMessage.class))).isEmpty();
+        assertThat(SecureServer.errorsIn(operator.call(LISTING, ApiMessage.class)))
+                .isEmpty();
     }
 
     private void revoke() throws IOException, InterruptedException {

@@ -75,7 +75,11 @@ final class SecureServer implements AutoCloseable {
     }
 
     private SecureServer(
-            Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library, FrontDoor frontDoor, Path folder)
+            Limits limits,
+            @Nullable List<ApiHandler> groupHandlers,
+            TlsLibrary library,
+            FrontDoor frontDoor,
+            Path folder)
             throws IOException {
         groups = Groups.start(broker, frontDoor);
         tls = Tls.watch(folder, "127.0.0.1", library);

@@ -97,7 +97,8 @@ final class Doorkeeper {
                 throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
             case UNSURE ->
                 throw new ApiException(
-                        ApiException.UNAVAILABLE, "this node hasn't been able to read its operators' file lately; try again");
+                        ApiException.UNAVAILABLE,
+                        "this node hasn't been able to read its operators' file lately; try again");
             case ACCEPTED -> {
                 if (!Login.tenantOf(given.name()).equals(Tenant.OPERATOR)) {
                     Audit.refusal(given.name(), from.getHostAddress(), "use the HTTP API", "not an operator");

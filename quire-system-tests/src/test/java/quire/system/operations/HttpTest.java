@@ -117,7 +117,9 @@ class HttpTest {
     }
 
     private static int post(String path) throws IOException {
-        var call = (HttpURLConnection) URI.create("http://" + CLUSTER.node(1).httpAddress() + path).toURL().openConnection();
+        var call = (HttpURLConnection) URI.create("http://" + CLUSTER.node(1).httpAddress() + path)
+                .toURL()
+                .openConnection();
         call.setRequestMethod("POST");
         call.setRequestProperty("Content-Type", "application/json");
         return call.getResponseCode();

@@ -1,8 +1,5 @@
 package quire.system.security;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quire.system.security.LoneNode.LONG;
@@ -10,8 +7,11 @@ import static quire.system.security.LoneNode.PATIENCE;
 import static quire.system.security.LoneNode.VERIFIER;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
@@ -87,14 +87,16 @@ class CredentialsTest {
 
         // Reading a pipe hangs, as a disk may.
         Path pipe = node.security.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
         Files.move(pipe, operators, StandardCopyOption.ATOMIC_MOVE);
         Thread.sleep(Duration.ofSeconds(2));
         assertThat(node.get("/api/node", "operator.ada")).startsWith("HTTP/1.1 503");
 
         Path hung = Files.move(operators, pipe);
         Files.write(operators, List.of("operator.bob:" + VERIFIER));
-        FileChannel.open(hung, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+        FileChannel.open(hung, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                .close();
         awaitStatus("operator.bob", 200);
         awaitStatus("operator.ada", 401);
     }
