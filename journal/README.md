@@ -290,3 +290,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-busy-node-looked-dead](a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
 - [sigterm-during-the-start](sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [a-blank-node-answers-for-any-cluster](a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's
+- [an-abandoned-request-takes-effect-late](an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name

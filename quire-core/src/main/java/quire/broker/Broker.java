@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ClusterState;
+import quire.model.Presence;
 import quire.model.Topic;
 
 /** What a node offers its front end. Any thread may call it, and no call blocks. Results arrive on other threads. */
@@ -82,8 +83,18 @@ public interface Broker {
     /** For a client that a refusal would harm. If nothing is left of its last batch, this one is taken for its oldest. */
     int CANNOT_GO_BACK = -2;
 
-    /** Gives one result for each command, once {@link #cluster} shows their effect. Never fails. */
-    CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis);
+    /**
+     * Gives one result for each command, once {@link #cluster} shows their effect. Never fails.
+     *
+     * @param presence of the client. A command whose client may have given up doesn't take effect after a later one about
+     *     the same subject.
+     */
+    CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis, Presence presence);
+
+    /** For a caller that waits for the whole time. */
+    default CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
+        return administer(commands, timeoutMillis, Presence.CERTAIN);
+    }
 
     /** True once {@link #cluster} has all that was committed before the call; false if no controller said so in time. */
     CompletableFuture<Boolean> sync();

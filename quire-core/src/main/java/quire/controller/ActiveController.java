@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import quire.controller.admin.AdminCommandExecutor;
 import quire.controller.admin.AdminQueue;
+import quire.controller.admin.RecentSubjects;
 import quire.controller.admin.TopicNameGuard;
 import quire.controller.audit.PieceAuditor;
 import quire.controller.commit.PendingCommit;
@@ -85,6 +86,7 @@ final class ActiveController {
             long term,
             long clusterId,
             ClusterState state,
+            RecentSubjects recentSubjects,
             Quorum quorum,
             Network network,
             Executor thread,
@@ -106,7 +108,7 @@ final class ActiveController {
         this.planner = new ReassignmentPlanner(detector, pool, policy);
         this.elector = new LeaderElector(detector, policy);
         this.topicNames = new TopicNameGuard(state);
-        this.adminRequests = new AdminQueue(state.catalog().tenants());
+        this.adminRequests = new AdminQueue(state, recentSubjects);
         this.history = new HistoryGuard(state, floors, term);
         this.rescue = new CatalogRescue(state, network);
         duplicates.recall(state.topology());
@@ -345,7 +347,7 @@ final class ActiveController {
         AdminCommandExecutor executor = new AdminCommandExecutor(
                 state, pending, journal -> acceptLoss(journal, pending), this::moveForOperator, pool, topicNames);
         boolean isUrgent = pending.movesLeadership();
-        List<AdminQueue.PendingReply> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
+        List<AdminQueue.PendingReply> answers = adminRequests.serve(executor, pending, isUrgent);
         // Requests that can only wait are looked at again at each tick.
         decisionDue = !adminRequests.isEmpty() && (isUrgent || !answers.isEmpty());
         return answers;

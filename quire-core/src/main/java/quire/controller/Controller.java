@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.controller.admin.RecentSubjects;
 import quire.controller.commit.Quorum;
 import quire.controller.history.IdFloors;
 import quire.controller.history.NodeHello;
@@ -53,6 +54,7 @@ public final class Controller implements Quorum.Listener {
     private volatile String haltedFor = "";
     private volatile Map<Integer, List<Integer>> forks = Map.of();
     private ClusterState state = new ClusterState();
+    private RecentSubjects recentSubjects = new RecentSubjects(0);
 
     /** The latest commits, the last of which made the present version. */
     private final ArrayDeque<byte[]> history = new ArrayDeque<>();
@@ -180,6 +182,7 @@ public final class Controller implements Quorum.Listener {
         if (!state.apply(set, ClusterState.Observer.NONE)) {
             return;
         }
+        recentSubjects.add(set);
         history.add(command);
         historyBytes += command.length;
         while (historyBytes > HISTORY_BYTES) {
@@ -202,6 +205,7 @@ public final class Controller implements Quorum.Listener {
         state = new ClusterState();
         state.advanceTo(snapshot, ClusterState.Observer.NONE);
         images = new CatalogImage.Maker(state.catalog());
+        recentSubjects = new RecentSubjects(state.version());
         history.clear();
         historyBytes = 0;
     }
@@ -211,7 +215,7 @@ public final class Controller implements Quorum.Listener {
         notLeading();
         LOG.info("This node is now the active controller, in term {}", term);
         active = new ActiveController(
-                config, term, clusterId, state, quorum, network, thread, floors, duplicates, reach);
+                config, term, clusterId, state, recentSubjects, quorum, network, thread, floors, duplicates, reach);
         recentHellos.values().forEach(active::recall);
         if (predecessor != null) {
             active.succeeds(predecessor, ticksSincePredecessor);

@@ -71,8 +71,10 @@ public sealed interface ControlMessage extends Message {
     /**
      * @param floor the oldest request that the node is still waiting for
      * @param caller whom the node acts for, so that callers take turns
+     * @param firstUnseenVersion changes from this version on may have been made after the client gave up; 0 if none can
      */
-    record AdminRequest(long id, long floor, String caller, List<AdminCommand> commands) implements ToController {
+    record AdminRequest(long id, long floor, String caller, List<AdminCommand> commands, long firstUnseenVersion)
+            implements ToController {
         public boolean isOnlySync() {
             return commands.stream().allMatch(AdminCommand.Sync.class::isInstance);
         }

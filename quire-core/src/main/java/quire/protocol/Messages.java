@@ -280,8 +280,10 @@ public final class Messages {
                     (m, out) -> out.int64(m.id())
                             .int64(m.floor())
                             .string(m.caller())
-                            .list(m.commands(), AdminCommand::write),
-                    in -> new AdminRequest(in.int64(), in.int64(), in.string(), in.list(AdminCommand::read)))
+                            .list(m.commands(), AdminCommand::write)
+                            .int64(m.firstUnseenVersion()),
+                    in -> new AdminRequest(
+                            in.int64(), in.int64(), in.string(), in.list(AdminCommand::read), in.int64()))
             .add(
                     37,
                     Offer.class,

@@ -181,14 +181,16 @@ class FormatEvolutionTest {
 
     @Test
     void anUnknownMessageOrRequestMayBeIgnored() {
-        byte[] request = withLast(new ControlMessage.AdminRequest(1, 1, "", List.of(new AdminCommand.Sync())), 5);
+        byte[] request = withLast(
+                new ControlMessage.AdminRequest(1, 1, "", List.of(new AdminCommand.Sync()), 0), Long.BYTES + 5);
         byte[] duty = withLast(
-                new ControlMessage.AdminRequest(1, 1, "", List.of(new AdminCommand.SetDuty(1, NodeInfo.Duty.NORMAL))),
-                1);
+                new ControlMessage.AdminRequest(
+                        1, 1, "", List.of(new AdminCommand.SetDuty(1, NodeInfo.Duty.NORMAL)), 0),
+                Long.BYTES + 1);
         byte[] quota = withLast(
                 new ControlMessage.AdminRequest(
-                        1, 1, "", List.of(new TenantCommand.SetQuotas("a", Map.of(Quota.GROUPS, 1L)))),
-                9);
+                        1, 1, "", List.of(new TenantCommand.SetQuotas("a", Map.of(Quota.GROUPS, 1L))), 0),
+                Long.BYTES + 9);
 
         for (byte[] bytes : List.of(new ByteWriter().int8(200).string("new").toArray(), request, duty, quota)) {
             assertThatThrownBy(() -> Messages.read(new ByteReader(bytes))).isInstanceOf(UnknownMessageException.class);

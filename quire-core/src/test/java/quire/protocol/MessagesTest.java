@@ -23,7 +23,7 @@ class MessagesTest {
         List<Message> samples = List.of(
                 new ReplicationMessage.Append(1, 2, 5, 2, 4, 1, 9, List.of(entry)),
                 new CopyMessage.WantBatches(1, 0, 3, 2, 4, List.of(new OffsetRange(1, 2, 3))),
-                new AdminRequest(2, 1, "a", List.of(new AdminCommand.CreateTopic("a.b", 5, Map.of("k", "v"), 6))));
+                new AdminRequest(2, 1, "a", List.of(new AdminCommand.CreateTopic("a.b", 5, Map.of("k", "v"), 6)), 7));
         var random = new Random(1);
         int refused = 0;
         for (Message sample : samples) {

@@ -3,10 +3,12 @@ package quire.kafka;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import quire.kafka.cluster.StaleMetadataException;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.Presence;
 
 /**
  * Who asks, and in which version.
@@ -15,6 +17,7 @@ import quire.kafka.quota.ConnectionAllowance;
  *     It is the event loop for a small request, and {@code background} for a large one.
  * @param background for work that would hold up an event loop
  * @param isConnected false once nobody is left to read the answer. Any thread may ask.
+ * @param presence more exact than that, at the cost of a system call
  * @param clientSoftware what the client called itself when it asked for the versions; empty if it didn't
  * @param standsIn whether the client wanted another node, which the front door can't reach
  */
@@ -26,6 +29,7 @@ public record RequestContext(
         Executor background,
         ConnectionAllowance allowance,
         BooleanSupplier isConnected,
+        Presence presence,
         String clientSoftware,
         boolean standsIn) {
     /** For a client that hasn't named its software, and has the node that it wanted. */
@@ -37,7 +41,17 @@ public record RequestContext(
             Executor background,
             ConnectionAllowance allowance,
             BooleanSupplier isConnected) {
-        this(header, client, principal, executor, background, allowance, isConnected, "", false);
+        this(
+                header,
+                client,
+                principal,
+                executor,
+                background,
+                allowance,
+                isConnected,
+                () -> isConnected.getAsBoolean() ? 0 : Presence.GONE,
+                "",
+                false);
     }
 
     public Caller caller() {
@@ -52,6 +66,16 @@ public record RequestContext(
     public void requireIntendedNode() {
         if (standsIn) {
             throw new StaleMetadataException(header.apiKey() + " was meant for another node");
+        }
+    }
+
+    /**
+     * For the last moment before a change takes its place in order. A client that has gone may have repeated the request
+     * elsewhere and gone on, and the change would undo what it has done since.
+     */
+    public void requireClient() {
+        if (presence.isGone()) {
+            throw Errors.REQUEST_TIMED_OUT.exception();
         }
     }
 

@@ -38,6 +38,7 @@ import quire.kafka.cluster.Omissions;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Change;
+import quire.model.Presence;
 import quire.model.Topic;
 
 /** Groups on an in-memory broker, asked through their handlers. Requests and answers pass through the wire codec. */
@@ -50,6 +51,7 @@ final class GroupsFixture implements AutoCloseable {
     volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
     volatile String clientSoftware = "";
     volatile String clientId = "test";
+    volatile Presence presence = Presence.CERTAIN;
     /** Added to the clock by which listings judge how long ago a shard left. */
     volatile Duration skipped = Duration.ZERO;
 
@@ -120,6 +122,7 @@ final class GroupsFixture implements AutoCloseable {
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, Runnable::run)),
                 () -> true,
+                presence,
                 clientSoftware,
                 false);
         return handler.action().apply(context, request).thenApply(response ->

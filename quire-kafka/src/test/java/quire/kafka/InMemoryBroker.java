@@ -41,6 +41,7 @@ import quire.model.Login;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.PieceIds;
+import quire.model.Presence;
 import quire.model.Quota;
 import quire.model.Route;
 import quire.model.Tenant;
@@ -344,8 +345,13 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
-        return ask(() -> commands.stream().map(this::carryOut).toList());
+    public CompletableFuture<List<AdminResult>> administer(
+            List<AdminCommand> commands, long timeoutMillis, Presence presence) {
+        return ask(() -> commands.stream()
+                .map(command -> !presence.isGone()
+                        ? carryOut(command)
+                        : AdminResult.refused(AdminResult.Code.TIMED_OUT, "nobody waits"))
+                .toList());
     }
 
     private AdminResult carryOut(AdminCommand command) {

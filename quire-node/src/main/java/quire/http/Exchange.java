@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.pacing.SocketPresence;
 
 /** One connection, which carries one request. They are too few for keeping connections to be worth its rules. */
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -89,7 +90,8 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
                 if (!isForUs) {
                     throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
                 }
-                return routes.answer(new Request(method, path, parameters, body, pass));
+                return routes.answer(
+                        new Request(method, path, parameters, body, pass, new SocketPresence(context.channel())));
             });
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");

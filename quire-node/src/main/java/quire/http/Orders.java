@@ -14,13 +14,15 @@ record Orders(NodeView node) {
     }
 
     CompletableFuture<List<AdminResult>> giveAll(Request request, List<AdminCommand> commands) {
-        return node.broker().administer(commands, CONTROLLER_TIMEOUT_MILLIS).thenApply(results -> {
-            for (int i = 0; i < commands.size(); i++) {
-                AdminResult result = results.get(i);
-                request.pass().audit(commands.get(i).toString(), result.isOk() ? "done" : result.message());
-            }
-            return results;
-        });
+        return node.broker()
+                .administer(commands, CONTROLLER_TIMEOUT_MILLIS, request.presence())
+                .thenApply(results -> {
+                    for (int i = 0; i < commands.size(); i++) {
+                        AdminResult result = results.get(i);
+                        request.pass().audit(commands.get(i).toString(), result.isOk() ? "done" : result.message());
+                    }
+                    return results;
+                });
     }
 
     private static Response answer(AdminResult result) {

@@ -4,8 +4,15 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import quire.model.Presence;
 
-record Request(String method, String path, Map<String, List<String>> parameters, byte[] body, Doorkeeper.Pass pass) {
+record Request(
+        String method,
+        String path,
+        Map<String, List<String>> parameters,
+        byte[] body,
+        Doorkeeper.Pass pass,
+        Presence presence) {
     boolean has(String name) {
         return parameters.containsKey(name);
     }

@@ -148,6 +148,9 @@ final class Routes {
             throw new ApiException(
                     ApiException.CONFLICT, "node " + self.id() + " is not a controller that waits to vote");
         }
+        if (request.presence().isGone()) {
+            throw new ApiException(ApiException.UNAVAILABLE, "its caller had gone");
+        }
         node.acceptControllerLoss();
         request.pass().audit("AcceptControllerLoss", "done");
         return Response.text(Response.OK, "done");

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.model.Presence;
 
 class BusyRoutesTest {
     private final CompletableFuture<Object> over = new CompletableFuture<>();
@@ -34,7 +35,7 @@ class BusyRoutesTest {
     @SuppressWarnings("NullAway") // These routes don't look at the pass.
     private void get(String path, int times) {
         for (int i = 0; i < times; i++) {
-            var _ = routes.answer(new Request("GET", path, Map.of(), new byte[0], null));
+            var _ = routes.answer(new Request("GET", path, Map.of(), new byte[0], null, Presence.CERTAIN));
         }
     }
 }

@@ -60,6 +60,7 @@ import quire.model.Headroom;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NodeInfo;
+import quire.model.Presence;
 import quire.model.Route;
 import quire.model.Topic;
 import quire.model.Topology;
@@ -186,7 +187,7 @@ public final class Engine implements Broker {
         var cache = new CatalogCache(cluster, store::space, maintenance, host);
         feed = new MetadataFeed(
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
-        admin = new AdminCalls(cluster, messenger, host.engine());
+        admin = new AdminCalls(cluster, messenger, host.engine(), host::elapsedNanos);
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
         pauses = new PauseWatch(host::elapsedNanos);
         heartbeat = new HeartbeatResponder(
@@ -467,8 +468,9 @@ public final class Engine implements Broker {
     }
 
     @Override
-    public CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
-        return onEngine(result -> admin.call(commands, timeoutMillis, result::complete));
+    public CompletableFuture<List<AdminResult>> administer(
+            List<AdminCommand> commands, long timeoutMillis, Presence presence) {
+        return onEngine(result -> admin.call(commands, timeoutMillis, presence, result::complete));
     }
 
     @Override

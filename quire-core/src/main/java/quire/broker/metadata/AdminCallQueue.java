@@ -9,29 +9,39 @@ import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ByteWriter;
+import quire.model.Presence;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
 
 /**
  * One tenant's calls to the controller from this node. They go in order, in requests of bounded size, one request at a
- * time. The controller carries out as much of the start of a request as it likes, and the rest goes in the next.
+ * time. The controller carries out as much of the start of a request as it likes, and the rest goes in the next, if its
+ * caller still waits.
  */
 final class AdminCallQueue {
     private static final int REQUEST_BYTES = 64 << 10;
     private static final int COMMAND_BYTES = 32 << 10;
     private static final AdminResult TIMED_OUT =
             AdminResult.refused(AdminResult.Code.TIMED_OUT, "no controller answered in time");
+    private static final AdminResult ABANDONED = AdminResult.refused(AdminResult.Code.TIMED_OUT, "its caller had gone");
+    private static final AdminResult OVERTAKEN = AdminResult.refused(
+            AdminResult.Code.TIMED_OUT, "it was held up and a later change overtook it, so it was not made");
 
     private static final class Call {
         final List<AdminCommand> commands;
         final List<AdminResult> results = new ArrayList<>();
         final long deadlineTick;
+        final Presence presence;
         final Consumer<List<AdminResult>> done;
         boolean ended;
 
-        Call(List<AdminCommand> commands, long deadlineTick, Consumer<List<AdminResult>> done) {
+        /** The controller has turned it back for a change of this version or later. */
+        long overtakenFrom;
+
+        Call(List<AdminCommand> commands, long deadlineTick, Presence presence, Consumer<List<AdminResult>> done) {
             this.commands = commands;
             this.deadlineTick = deadlineTick;
+            this.presence = presence;
             this.done = done;
         }
 
@@ -67,8 +77,8 @@ final class AdminCallQueue {
         this.tenant = tenant;
     }
 
-    void add(List<AdminCommand> commands, long deadlineTick, Consumer<List<AdminResult>> done) {
-        calls.add(new Call(commands, deadlineTick, done));
+    void add(List<AdminCommand> commands, long deadlineTick, Presence presence, Consumer<List<AdminResult>> done) {
+        calls.add(new Call(commands, deadlineTick, presence, done));
         waitingCommands += commands.size();
     }
 
@@ -86,17 +96,28 @@ final class AdminCallQueue {
     }
 
     /**
-     * Begins the next exchange. Returns null if the next command is too large ever to send, having refused it.
+     * Begins the next exchange. Returns null if it has instead ended a call whose client may have given up, or refused a command that is
+     * too large ever to send.
      *
      * @param floor see {@link AdminRequest}
      */
     @Nullable
-    Exchange begin(long id, long floor, long tick) {
+    Exchange begin(long id, long floor, VersionTimes versions, long tick) {
+        long firstUnseen = 0;
         List<AdminCommand> commands = new ArrayList<>();
         List<Call> callers = new ArrayList<>();
         ByteWriter sizer = new ByteWriter();
         filling:
         for (Call call : calls) {
+            long its = versions.firstUnseenBy(call.presence);
+            if (its <= call.overtakenFrom && commands.isEmpty()) {
+                giveUp(call, call.overtakenFrom == 0 ? ABANDONED : OVERTAKEN);
+                return null;
+            }
+            if (its <= call.overtakenFrom || its < firstUnseen) {
+                break;
+            }
+            firstUnseen = commands.isEmpty() ? its : firstUnseen;
             for (AdminCommand command : call.commands.subList(call.results.size(), call.commands.size())) {
                 int before = sizer.size();
                 AdminCommand.write(command, sizer);
@@ -114,12 +135,15 @@ final class AdminCallQueue {
                             AdminResult.Code.INVALID, "a command can be at most " + COMMAND_BYTES + " bytes"));
             return null;
         }
-        exchange = new Exchange(new AdminRequest(id, floor, tenant, commands), callers, tick);
+        exchange = new Exchange(new AdminRequest(id, floor, tenant, commands, firstUnseen), callers, tick);
         return exchange;
     }
 
-    /** Ends the exchange, with the results of its first commands. */
+    /** Ends the exchange, with the results of its first commands. There are none if the very first was overtaken. */
     void finish(Exchange ended, List<AdminResult> results) {
+        if (results.isEmpty()) {
+            ended.callers.getFirst().overtakenFrom = ended.request.firstUnseenVersion();
+        }
         for (int i = 0; i < Math.min(results.size(), ended.callers.size()); i++) {
             answer(ended.callers.get(i), results.get(i));
         }
@@ -128,14 +152,16 @@ final class AdminCallQueue {
 
     /** A request is sent again for as long as anybody waits for a part of it. */
     void expire(long tick) {
-        for (Call call : calls.stream().filter(call -> tick > call.deadlineTick).toList()) {
-            waitingCommands -= call.unanswered();
-            call.results.addAll(Collections.nCopies(call.unanswered(), TIMED_OUT));
-            end(call);
-        }
+        calls.stream().filter(call -> tick > call.deadlineTick).toList().forEach(call -> giveUp(call, TIMED_OUT));
         if (exchange != null && exchange.callers.stream().allMatch(call -> call.ended)) {
             exchange = null;
         }
+    }
+
+    private void giveUp(Call call, AdminResult result) {
+        waitingCommands -= call.unanswered();
+        call.results.addAll(Collections.nCopies(call.unanswered(), result));
+        end(call);
     }
 
     private void answer(Call call, AdminResult result) {

@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import quire.broker.link.NodeMessenger;
 import quire.broker.metadata.AdminCallQueue.Exchange;
 import quire.controller.admin.AdminCallers;
@@ -19,6 +20,7 @@ import quire.model.AdminResult.Code;
 import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
+import quire.model.Presence;
 import quire.model.Ticks;
 import quire.protocol.ControlMessage.AdminReply;
 
@@ -30,6 +32,7 @@ public final class AdminCalls {
     private final ClusterState cluster;
     private final NodeMessenger messenger;
     private final Executor engine;
+    private final VersionTimes versions;
     private final Map<String, AdminCallQueue> queues = new LinkedHashMap<>();
     private final AdminCallQueue syncs = new AdminCallQueue(AdminCallers.NODE);
     private final AdminCallQueue producerIds = new AdminCallQueue(AdminCallers.NODE);
@@ -41,13 +44,15 @@ public final class AdminCalls {
     private boolean syncing;
     private long tick;
 
-    public AdminCalls(ClusterState cluster, NodeMessenger messenger, Executor engine) {
+    public AdminCalls(ClusterState cluster, NodeMessenger messenger, Executor engine, LongSupplier nanos) {
+        this.versions = new VersionTimes(cluster, nanos);
         this.cluster = cluster;
         this.messenger = messenger;
         this.engine = engine;
     }
 
-    public void call(List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
+    public void call(
+            List<AdminCommand> commands, long timeoutMillis, Presence presence, Consumer<List<AdminResult>> done) {
         if (commands.isEmpty()) {
             done.accept(List.of());
             return;
@@ -57,7 +62,7 @@ public final class AdminCalls {
         int most = AdminCallers.mostCommandsAtOnce(caller, catalog.tenants());
         AdminCallQueue queue = queues.computeIfAbsent(caller, AdminCallQueue::new);
         if (queue.waitingCommands() + commands.size() <= most) {
-            enqueue(queue, commands, timeoutMillis, done);
+            enqueue(queue, commands, timeoutMillis, presence, done);
             return;
         }
         AdminResult refusal = commands.size() > most
@@ -67,15 +72,25 @@ public final class AdminCalls {
     }
 
     void reserveProducerIds(int count, long timeoutMillis, Consumer<List<AdminResult>> done) {
-        enqueue(producerIds, List.of(new AdminCommand.ReserveProducerIds(count)), timeoutMillis, done);
+        enqueue(
+                producerIds,
+                List.of(new AdminCommand.ReserveProducerIds(count)),
+                timeoutMillis,
+                Presence.CERTAIN,
+                done);
     }
 
     /** Answers come on a later task, since a caller that calls again at once would find its queue half changed. */
     private void enqueue(
-            AdminCallQueue queue, List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
+            AdminCallQueue queue,
+            List<AdminCommand> commands,
+            long timeoutMillis,
+            Presence presence,
+            Consumer<List<AdminResult>> done) {
         queue.add(
                 commands,
                 tick + Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)),
+                presence,
                 results -> engine.execute(() -> done.accept(results)));
         proceed(queue);
     }
@@ -84,7 +99,7 @@ public final class AdminCalls {
         while (queue.exchange() == null && !queue.isIdle()) {
             long id = messenger.nextRequestId();
             long floor = asking.isEmpty() ? id : asking.firstEntry().getKey();
-            if (queue.begin(id, floor, tick) != null) {
+            if (queue.begin(id, floor, versions, tick) != null) {
                 asking.put(id, queue);
                 send(queue);
             }
@@ -108,6 +123,7 @@ public final class AdminCalls {
                 syncs,
                 List.of(new AdminCommand.Sync()),
                 messenger.hearsController() ? SYNC_TIMEOUT_MILLIS : 0,
+                Presence.CERTAIN,
                 results -> {
                     syncing = false;
                     served.forEach(result -> result.complete(results.getFirst().isOk()));
@@ -142,6 +158,7 @@ public final class AdminCalls {
 
     public void tick() {
         tick++;
+        versions.tick();
         for (long id : List.copyOf(asking.keySet())) {
             AdminCallQueue queue = Objects.requireNonNull(asking.get(id));
             queue.expire(tick);

@@ -5,19 +5,22 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import quire.controller.commit.PendingCommit;
+import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Change;
+import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Receipt;
 import quire.model.Receipts;
-import quire.model.Tenants;
 import quire.model.Ticks;
 import quire.protocol.ControlMessage.AdminRequest;
 
 /**
  * Admin requests that await a commit. Each is carried out once at most, however often and late it arrives. A commit takes
  * a bounded amount of them, from the tenants that have had least, and only the start of a request if it is large.
+ * It stops short of a command that was overtaken on its way, so that the node looks again whether its client still waits.
  */
 public final class AdminQueue {
     /**
@@ -38,10 +41,14 @@ public final class AdminQueue {
 
     private final Map<QueueKey, QueuedRequest> waiting = new LinkedHashMap<>();
     private final AdminPacing pacing;
+    private final ClusterState state;
+    private final RecentSubjects recentSubjects;
     private long tick;
 
-    public AdminQueue(Tenants tenants) {
-        this.pacing = new AdminPacing(tenants);
+    public AdminQueue(ClusterState state, RecentSubjects recentSubjects) {
+        this.state = state;
+        this.pacing = new AdminPacing(state.catalog().tenants());
+        this.recentSubjects = recentSubjects;
     }
 
     public void add(Member from, AdminRequest request) {
@@ -66,8 +73,7 @@ public final class AdminQueue {
      *
      * @param isUrgent whether the commit is to carry nothing but nodes' own requests
      */
-    public List<PendingReply> serve(
-            AdminCommandExecutor executor, Receipts committed, PendingCommit pending, boolean isUrgent) {
+    public List<PendingReply> serve(AdminCommandExecutor executor, PendingCommit pending, boolean isUrgent) {
         List<Map.Entry<QueueKey, QueuedRequest>> turns = waiting.entrySet().stream()
                 .filter(turn -> isUrgent
                         ? isNodesOwn(turn.getKey())
@@ -76,7 +82,7 @@ public final class AdminQueue {
                         turn -> pacing.debt(turn.getKey().caller())))
                 .map(Map.Entry::copyOf)
                 .toList();
-        Receipts receipts = committed.copy();
+        Receipts receipts = state.receipts().copy();
         List<PendingReply> answers = new ArrayList<>();
         long room = COMMIT_BYTES;
         for (var turn : turns) {
@@ -92,9 +98,12 @@ public final class AdminQueue {
                 long share = isNodesOwn(turn.getKey())
                         ? COMMIT_BYTES
                         : Math.min(Math.min(room, 1 + COMMIT_BYTES / turns.size()), pacing.credit(request.caller()));
-                AdminCommandExecutor.Done done = executor.executeSome(request.commands(), share);
+                List<AdminCommand> fresh = request.commands().stream()
+                        .takeWhile(command -> !isOvertaken(command, request.firstUnseenVersion()))
+                        .toList();
+                AdminCommandExecutor.Done done = executor.executeSome(fresh, share);
                 results = done.results();
-                if (results.isEmpty()) {
+                if (results.isEmpty() && !fresh.isEmpty()) {
                     continue;
                 }
                 if (!isNodesOwn(turn.getKey())) {
@@ -102,7 +111,8 @@ public final class AdminQueue {
                     pacing.chargeRequest(request.caller(), done.bytes());
                 }
                 if (!request.isOnlySync()) {
-                    Receipt receipt = new Receipt(from, request.id(), request.floor(), results);
+                    Receipt receipt =
+                            new Receipt(from, request.id(), request.floor(), results, subjectsOf(fresh, results));
                     receipts.add(receipt);
                     pending.add(new Change.PutReceipt(receipt));
                 }
@@ -111,6 +121,21 @@ public final class AdminQueue {
             answers.add(new PendingReply(from.node(), request.id(), results));
         }
         return answers;
+    }
+
+    private List<Long> subjectsOf(List<AdminCommand> commands, List<AdminResult> results) {
+        return commands.stream()
+                .limit(results.size())
+                .map(command -> RecentSubjects.subjectOf(command, state.catalog()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Not by the pending commit, since nobody can have acted on that yet. */
+    private boolean isOvertaken(AdminCommand command, long firstUnseenVersion) {
+        return firstUnseenVersion > 0
+                && RecentSubjects.subjectOf(command, state.catalog()) instanceof Long subject
+                && recentSubjects.mayHaveChangedIn(firstUnseenVersion, subject);
     }
 
     private static boolean isNodesOwn(QueueKey key) {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.limits.RequestLimits;
@@ -68,6 +69,7 @@ public final class MembershipApis {
         return coordinator
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     RequestLimits.check(normal);
+                    requireClientIfStatic(context, normal.groupInstanceId());
                     turn.admitJoin(normal);
                     return turn.library().joinGroup(caller(context), normal, BufferSupplier.NO_CACHING);
                 })
@@ -75,6 +77,13 @@ public final class MembershipApis {
                         .setMemberId(memberId)
                         .setErrorCode(Errors.forException(failure).code()))
                 .thenApply(response -> new JoinGroupResponse(response, context.version()).data());
+    }
+
+    /** A late request under an instance id would put out whoever has that id by now. */
+    private static void requireClientIfStatic(RequestContext context, @Nullable String instanceId) {
+        if (instanceId != null) {
+            context.requireClient();
+        }
     }
 
     private CompletableFuture<SyncGroupResponseData> sync(RequestContext context, SyncGroupRequestData request) {
@@ -134,7 +143,10 @@ public final class MembershipApis {
                         .setMembers(
                                 List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(request.memberId())));
         return coordinator
-                .ask(context.caller(), request.groupId(), turn -> turn.library().leaveGroup(caller(context), normal))
+                .ask(context.caller(), request.groupId(), turn -> {
+                    normal.members().forEach(member -> requireClientIfStatic(context, member.groupInstanceId()));
+                    return turn.library().leaveGroup(caller(context), normal);
+                })
                 .thenApply(response -> new LeaveGroupResponse(response, context.version()).data());
     }
 
@@ -148,6 +160,10 @@ public final class MembershipApis {
         return coordinator
                 .ask(context.caller(), request.groupId(), turn -> {
                     RequestLimits.check(request);
+                    if (request.memberEpoch() == 0) {
+                        // A client keeps its member id, so a late copy of its joining would take its partitions away.
+                        context.requireClient();
+                    }
                     turn.admission().heartbeat(turn.caller(), request);
                     if (request.memberEpoch() == 0) {
                         turn.noteFreshStart(request.memberId(), LossMarks.ofAll(broker.cluster()));

@@ -126,6 +126,7 @@ public final class GroupTurn {
         requireLoaded();
         return library.runtime()
                 .scheduleWriteOperation("commit-offset", shard.partition, state -> {
+                    context.requireClient();
                     var accepted = state.commitOffset(Library.caller(context), request);
                     List<CoordinatorRecord> records = shard.leases().toWrite(accepted.records(), shard.log.isInDoubt());
                     return new CoordinatorResult<>(records, new Commit(accepted.response(), !records.isEmpty()));
@@ -140,6 +141,7 @@ public final class GroupTurn {
 
     /** A deferred group has no live members, and is deleted without being loaded. */
     public CompletableFuture<Errors> delete(RequestContext context) {
+        context.requireClient();
         CompletableFuture<Errors> deleted = isDeferred()
                 ? shard.log
                         .deleteUnloaded(groupId)

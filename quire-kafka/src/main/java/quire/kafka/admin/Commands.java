@@ -3,7 +3,6 @@ package quire.kafka.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -52,7 +51,7 @@ final class Commands {
         }
         Commands commands = new Commands(false);
         plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), false));
-        return commands.run(directory.broker(), timeoutMillis, context.executor());
+        return commands.run(directory.broker(), timeoutMillis, context);
     }
 
     private static CompletableFuture<Void> after(
@@ -69,7 +68,7 @@ final class Commands {
                     }
                     Commands commands = new Commands(validateOnly);
                     plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), synced));
-                    return commands.run(directory.broker(), timeoutMillis, context.executor());
+                    return commands.run(directory.broker(), timeoutMillis, context);
                 },
                 context.executor());
     }
@@ -83,7 +82,7 @@ final class Commands {
         }
     }
 
-    CompletableFuture<Void> run(Broker broker, int timeoutMillis, Executor executor) {
+    CompletableFuture<Void> run(Broker broker, int timeoutMillis, RequestContext context) {
         if (pending.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -93,7 +92,8 @@ final class Commands {
             return CompletableFuture.completedFuture(null);
         }
         int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
-        return broker.administer(commands, timeout).thenAcceptAsync(this::answer, executor);
+        return broker.administer(commands, timeout, context.presence())
+                .thenAcceptAsync(this::answer, context.executor());
     }
 
     private void answer(List<AdminResult> results) {

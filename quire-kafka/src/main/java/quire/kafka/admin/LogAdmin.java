@@ -58,11 +58,11 @@ public record LogAdmin(Directory directory) {
                 .toList();
         return directory
                 .locateForCertain(questions, context.executor())
-                .thenComposeAsync(found -> trim(request, found.iterator()), context.executor());
+                .thenComposeAsync(found -> trim(context, request, found.iterator()), context.executor());
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
-            DeleteRecordsRequestData request, Iterator<Location> locations) {
+            RequestContext context, DeleteRecordsRequestData request, Iterator<Location> locations) {
         var response = new DeleteRecordsResponseData();
         List<CompletableFuture<?>> trims = new ArrayList<>();
         for (var topic : request.topics()) {
@@ -72,7 +72,8 @@ public record LogAdmin(Directory directory) {
                 var result = new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
                 results.partitions().add(result);
                 Location location = locations.next();
-                trims.add(trim(location, partition.offset()).thenAccept(error -> report(location, error, result)));
+                trims.add(trim(context, location, partition.offset())
+                        .thenAccept(error -> report(location, error, result)));
             }
         }
         return CompletableFuture.allOf(trims.toArray(CompletableFuture[]::new)).thenApply(_ -> response);
@@ -90,7 +91,7 @@ public record LogAdmin(Directory directory) {
         }
     }
 
-    private static CompletableFuture<Errors> trim(Location location, long wanted) {
+    private static CompletableFuture<Errors> trim(RequestContext context, Location location, long wanted) {
         if (!(location instanceof Location.Here here)) {
             return CompletableFuture.completedFuture(location.error());
         }
@@ -104,6 +105,8 @@ public record LogAdmin(Directory directory) {
         if (offset <= here.startOffset()) {
             return CompletableFuture.completedFuture(Errors.NONE);
         }
+        // Only now that the offset is fixed, so that it covers nothing that was written after the client gave up.
+        context.requireClient();
         // A trim is safe to repeat, and this is the error after which admin clients do repeat it.
         return here.journal()
                 .trim(here.topic(), here.route(), offset)

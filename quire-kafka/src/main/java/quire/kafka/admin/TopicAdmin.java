@@ -32,6 +32,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.NamelessTopics;
 import quire.model.AdminCommand;
 import quire.model.JournalRow;
+import quire.model.Presence;
 import quire.model.Topic;
 
 /**
@@ -58,7 +59,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     }
 
     /** Creates these topics if mentioning a topic may. False if one that is still missing may yet appear. */
-    public CompletableFuture<Boolean> createMentioned(List<String> names, Caller caller) {
+    public CompletableFuture<Boolean> createMentioned(List<String> names, Caller caller, Presence presence) {
         List<AdminCommand> commands = names.stream()
                 .filter(name -> config.newTopics().autoCreate() && isLegalName(name) && !InternalTopics.contains(name))
                 .<AdminCommand>map(name -> creation(name, config.newTopics().partitions(), Map.of(), caller))
@@ -68,7 +69,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
         }
         return directory
                 .broker()
-                .administer(commands, AUTO_CREATE_TIMEOUT_MILLIS)
+                .administer(commands, AUTO_CREATE_TIMEOUT_MILLIS, presence)
                 .thenApply(_ -> false);
     }
 

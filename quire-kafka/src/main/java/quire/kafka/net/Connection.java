@@ -16,6 +16,8 @@ import quire.kafka.Caller;
 import quire.kafka.net.share.LoopTime;
 import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.Presence;
+import quire.pacing.SocketPresence;
 
 /**
  * One client. Its requests take effect in the order sent, since each starts only when those before it have finished. The
@@ -172,6 +174,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Any thread may ask. */
     boolean isConnected() {
         return channel.isActive();
+    }
+
+    Presence presence() {
+        return new SocketPresence(channel);
     }
 
     Share share() {

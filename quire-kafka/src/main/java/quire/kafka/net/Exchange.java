@@ -110,6 +110,7 @@ public final class Exchange {
                 background,
                 allowance(),
                 connection::isConnected,
+                connection.presence(),
                 connection.software,
                 connection.standsIn);
     }

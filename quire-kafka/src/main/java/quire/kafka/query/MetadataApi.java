@@ -90,7 +90,10 @@ public final class MetadataApi implements Endpoint {
                 .sync()
                 .thenComposeAsync(
                         synced -> synced && request.allowAutoTopicCreation()
-                                ? admin.createMentioned(missingNames(wanted), directory.caller())
+                                ? admin.createMentioned(
+                                        missingNames(wanted),
+                                        directory.caller(),
+                                        exchange.context().presence())
                                 : CompletableFuture.completedFuture(synced),
                         exchange.context().executor())
                 .thenComposeAsync(

@@ -21,6 +21,7 @@ import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.model.Presence;
 import quire.model.Topic;
 
 /** A cluster of one node, one journal and one topic, which commits a write at once on the caller's thread. */
@@ -115,7 +116,8 @@ final class StandInBroker implements Broker {
     }
 
     @Override
-    public CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
+    public CompletableFuture<List<AdminResult>> administer(
+            List<AdminCommand> commands, long timeoutMillis, Presence presence) {
         AdminResult refusal = AdminResult.refused(AdminResult.Code.INVALID, "this port is only for warming up");
         return CompletableFuture.completedFuture(
                 commands.stream().map(_ -> refusal).toList());

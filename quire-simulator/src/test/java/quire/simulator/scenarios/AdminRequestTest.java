@@ -4,14 +4,19 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Catalog;
 import quire.model.NodeInfo.Duty;
+import quire.model.Presence;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
 import quire.model.Topic;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
@@ -78,6 +83,86 @@ class AdminRequestTest extends OneJournalStory {
         assertThat(cluster.await(created).isOk()).isTrue();
     }
 
+    @Test
+    void aChangeWhoseClientHungUpWhileItWasOnItsWayDoesNotUndoALaterOne() {
+        var silentMillis = new AtomicLong();
+        Hold late = holdRequestsFrom(a);
+        var purge = ask(a, keepOrdersFor("1"), silentMillis::get);
+        cluster.runUntil(() -> late.size() > 0, ofSeconds(1));
+        silentMillis.set(Presence.GONE);
+        cluster.await(ask(b, keepOrdersFor("2000000")));
+
+        late.deliver();
+
+        assertThat(cluster.await(purge).code()).isEqualTo(AdminResult.Code.TIMED_OUT);
+        cluster.runFor(ofSeconds(3));
+        assertThat(orders.topic().retentionMillis()).isEqualTo(2_000_000);
+    }
+
+    @Test
+    void norDoesOneWhoseHangUpNeverComesThoughTheControllerChanges() {
+        Hold late = holdRequestsFrom(a);
+        var purge = ask(a, keepOrdersFor("1"), silentFromNowOn());
+        cluster.runFor(ofSeconds(2));
+        cluster.await(ask(b, keepOrdersFor("2000000")));
+        cluster.activeController().kill();
+        cluster.administer(new AdminCommand.Sync());
+
+        late.deliver();
+
+        assertThat(cluster.await(purge).message()).contains("overtook");
+        assertThat(orders.topic().retentionMillis()).isEqualTo(2_000_000);
+    }
+
+    /** The node has caught up by the time that it reads the request. */
+    @Test
+    void aDeletionThatLayInAPausedNodesSocketSparesTheNamesNextTenant() {
+        var create = new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 1);
+        var delete = new TenantCommand.Delete("acme", true);
+        cluster.administer(create);
+        a.pause();
+        Presence client = silentFromNowOn();
+        cluster.runFor(ofSeconds(3));
+        cluster.administer(delete);
+        assertThat(cluster.administer(create).isOk()).isTrue();
+        a.resume();
+        cluster.healAndSettle();
+
+        assertThat(cluster.await(ask(a, delete, client)).message()).contains("overtook");
+        assertThat(catalog().tenants().all()).anyMatch(tenant -> tenant.name().equals("acme"));
+    }
+
+    @Test
+    void aChangeWhoseClientStillWaitsIsMadeAfterTheOneThatOvertookIt() {
+        Hold late = holdRequestsFrom(a);
+        var slower = ask(a, keepOrdersFor("1000000"), silentFromNowOn());
+        cluster.runUntil(() -> late.size() > 0, ofSeconds(1));
+        cluster.await(ask(b, keepOrdersFor("2000000")));
+
+        late.deliver();
+
+        assertThat(cluster.await(slower).isOk()).isTrue();
+        assertThat(orders.topic().retentionMillis()).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void neitherAFailoverNorChangesToOtherTopicsTurnASlowChangeBack() {
+        Hold late = holdRequestsFrom(a);
+        var slow = ask(a, keepOrdersFor("1000000"), silentFromNowOn());
+        cluster.runFor(ofSeconds(2));
+        cluster.await(ask(b, CREATE));
+        cluster.activeController().kill();
+
+        late.deliver();
+
+        assertThat(cluster.await(slow).isOk()).isTrue();
+    }
+
+    private Presence silentFromNowOn() {
+        Duration sent = cluster.elapsed();
+        return () -> cluster.elapsed().minus(sent).toMillis();
+    }
+
     private AdminCommand keepOrdersFor(String millis) {
         return new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, millis), List.of());
     }
@@ -88,6 +173,10 @@ class AdminRequestTest extends OneJournalStory {
 
     private static CompletableFuture<AdminResult> ask(SimulatedNode node, AdminCommand command) {
         return node.broker().administer(List.of(command), 8000).thenApply(List::getFirst);
+    }
+
+    private static CompletableFuture<AdminResult> ask(SimulatedNode node, AdminCommand command, Presence client) {
+        return node.broker().administer(List.of(command), 30_000, client).thenApply(List::getFirst);
     }
 
     private Catalog catalog() {

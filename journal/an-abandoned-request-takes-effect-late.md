@@ -1,0 +1,28 @@
+# A request that its client had given up took effect later, and destroyed newer messages
+
+**How it showed.** Found by three testers at once: of the core, of the clients and of the operator's tools. A node is paused with a DeleteTopics in its socket. The client hangs up and repeats
+the call elsewhere, creates the topic again, and has messages acknowledged. The node wakes, and deletes the new topic. Behind a front door a pause of 4 s was enough, and Java's admin client reported no error.
+A short `retention.ms` came back likewise, and an HTTP order deleted a name's next tenant. After a cut, the client's kernel resent a DeleteRecords "to the end", which took 100 newer messages, and a commit, which lowered a confirmed one.
+
+**Cause.** [Receipts](admin-receipts.md) cover only a node's own repeats. A request was started before the hang-up behind it was read, and nothing asked again. The simulator's operator never gave up
+on one node to go on at another, and no fault test reused a name during a pause.
+
+**Fix.** First fix what the request means, then see that its client still waits, and let nothing get in between.
+
+- `SocketPresence` asks the kernel whether the client has hung up, and how long it has been silent. The kernel knows both though the process stood still.
+- DeleteRecords asks once its offset is fixed. Commits, deletions of groups and offsets, and the joins and removals that could put a live member out ask in the coordinator's turn.
+- An admin command can also be held up between its node and the controller. So the request names the first version of the metadata that may be newer than the client's patience (`VersionTimes`), and
+  the controller turns it back if a command about the same topic, tenant, node or journal has committed since (`RecentSubjects`). The node looks at its client again. It repeats the command only if the client is
+  there and was heard within a second, since a hang-up can be lost, and so can a client's machine.
+
+**Options that fail.** Looking only at the hang-up leaves the way to the controller open. Refusing all after a pause misses cuts, and refuses honest requests on a busy machine. Keeping the subjects only in the active controller
+would turn back every call that spans a failover, so they travel in the receipts.
+
+**Cost.** A system call for each commit and admin call. Eight bytes in the metadata's log for each command, and up to about 12 MB in each controller. `AdminRequest` and `Receipt` each have a new last field. Racing changes to one subject may take a
+further commit each. One that has waited over a second, and has been overtaken, is answered "timed out" and not made, with the rest of its call. A client that sends a commit or an admin request and hangs up at once may not have it carried out.
+
+**Still open.** The network can deliver the request late and hold back the hang-up behind it. The node then sees just what it would of a new request: the protocol gives requests no id or time, and
+has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
+Delete by topic id, and give DeleteRecords an offset, to be safe from that.
+
+**Tests.** `WokenNodeOrdersTest` on real nodes, `AdminRequestTest`, `AbandonedRequestTest` and `AbandonedGroupRequestTest`. `AbandonedRequestTest.soDoesOneThatArrivesLate…` is expected to fail.

@@ -1,0 +1,119 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.PRODUCE_BY_NAME;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.produce;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.Topic;
+
+/** A client that gives up hangs up, repeats its request elsewhere and goes on. The first copy must not undo what follows. */
+class AbandonedRequestTest {
+    private static final String ORDERS = "shop.orders";
+
+    private final TestServer node = new TestServer();
+    private final Topic orders = node.broker.createTopic(ORDERS, 1);
+    private final RawClient client = new RawClient(node.port);
+
+    @AfterEach
+    void stop() {
+        client.close();
+        node.close();
+    }
+
+    @Test
+    void aDeletionWithAHangUpBehindItLeavesTheTopic() throws IOException {
+        abandon(new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setName(ORDERS))));
+
+        // It goes the same way, and so is answered after the first would have been.
+        client.call(
+                new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setName("shop.none"))),
+                DeleteTopicsResponseData.class);
+
+        assertThat(node.broker
+                        .ask(() -> node.broker.cluster().catalog().topic(ORDERS))
+                        .join())
+                .isNotNull();
+    }
+
+    @Test
+    void aPurgeWithAHangUpBehindItLeavesTheMessages() throws IOException {
+        write("newer");
+
+        abandon(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK));
+
+        assertThat(startOffset()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("If the network delivers the request late and holds back the hang-up, it looks like a new one")
+    void soDoesOneThatArrivesLateWithoutItsHangUp() {
+        try (var first = new RawClient(node.port)) {
+            byte[] heldUp = first.frame(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK), 2);
+            client.call(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK), DeleteRecordsResponseData.class);
+            write("newer");
+
+            first.write(heldUp);
+            first.receiveFrame();
+        }
+
+        assertThat(startOffset()).isZero();
+    }
+
+    /** The node finds the request and the hang-up together, as it does after a pause. */
+    private void abandon(ApiMessage request) throws IOException {
+        try (var first = new RawClient(node.port)) {
+            first.ping();
+            var paused = new CompletableFuture<Void>();
+            var left = new CompletableFuture<Void>();
+            node.server.loops().getFirst().execute(() -> {
+                paused.complete(null);
+                left.join();
+            });
+            paused.join();
+            try {
+                first.send(request);
+                first.hangUp();
+            } finally {
+                left.complete(null);
+            }
+            assertThat(first.isClosedByServer()).isTrue();
+        }
+    }
+
+    private void write(String message) {
+        client.send(produce(ORDERS, 0, batch(message)), PRODUCE_BY_NAME);
+        client.receive(ProduceResponseData.class);
+    }
+
+    /** After a request that goes the same way as a purge, but deletes nothing. */
+    private long startOffset() {
+        client.call(deleteBefore(0), DeleteRecordsResponseData.class);
+        return node.broker
+                .ask(() -> node.broker.log(orders.partitionId(0)).startOffset)
+                .join();
+    }
+
+    private static DeleteRecordsRequestData deleteBefore(long offset) {
+        return new DeleteRecordsRequestData()
+                .setTopics(List.of(new DeleteRecordsTopic()
+                        .setName(ORDERS)
+                        .setPartitions(List.of(new DeleteRecordsPartition().setOffset(offset)))));
+    }
+}
