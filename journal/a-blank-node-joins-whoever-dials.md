@@ -18,6 +18,8 @@ Empty controllers still take in their callers' hellos, which name their cluster,
 cluster or to vouch for a restart. And two blank voters joined the cluster of one stranger at the third's address. An answer now says whether its sender finds the asker at the address that it was given.
 Where either has no cluster, only such answers count, or those of a majority that are of one cluster. Another cluster's surveys also no longer change a voter's stamp.
 
+At first a node that knew no cluster left its peers out of the audit log, which `CredentialsTest` caught.
+
 **Rejected.** Comparing the lists of addresses: they differ while a controller is replaced, and one host has many names.
 
 **Tests.** `BlankNodeTest`, `ReusedAddressTest` and `UsageTest.aBlankNode…`, which gives a second real cluster the address.

@@ -294,6 +294,10 @@ public final class PeerLinks implements Network {
             discovery.answeredBy(from, greeting.namedCluster());
         }
         long own = announceCluster();
+        if (own == 0) {
+            // Even its greeting has a say in which cluster this node joins.
+            identities.linked(channel, greeting.from());
+        }
         // A node that seeks its cluster dials only for the greeting, and a later one may tell it more.
         boolean hasServed = dialled == null ? greeting.seeksItsCluster() : own == 0;
         if (hasServed || own != announced || greeting.isForeignTo(own)) {
