@@ -61,15 +61,28 @@ final class LogSearches {
         Job(Search search) {
             this.search = search;
         }
+
+        boolean isDone() {
+            return !isBusy && search.isFinished();
+        }
     }
 
     private static final class Share {
         final Map<Key, Job> jobs = new LinkedHashMap<>();
         final ArrayDeque<Turn> line = new ArrayDeque<>();
+        /** Of the searches that are at rest and finished. It may name others too, until the next tick. */
+        final List<Key> finished = new ArrayList<>();
+
         int running;
 
         int resting() {
             return jobs.size() - line.size() - running;
+        }
+
+        void noteIfDone(Key key, Job job) {
+            if (job.isDone()) {
+                finished.add(key);
+            }
         }
     }
 
@@ -131,7 +144,13 @@ final class LogSearches {
 
     /** One that is unfinished stays, or it might never finish. */
     private static boolean makeRoom(Share share) {
-        return share.resting() < KEPT || share.jobs.values().removeIf(job -> !job.isBusy && job.search.isFinished());
+        if (share.resting() < KEPT) {
+            return true;
+        }
+        int before = share.jobs.size();
+        share.finished.forEach(key -> share.jobs.computeIfPresent(key, (_, job) -> job.isDone() ? null : job));
+        share.finished.clear();
+        return share.jobs.size() < before;
     }
 
     /** One that has read nothing has nothing to go on from. */
@@ -148,22 +167,25 @@ final class LogSearches {
             if (turn.job().waiting.isEmpty()) {
                 leaveLine(share, turn);
             } else {
-                run(share, turn.job(), turn.afterLeg());
+                run(share, turn);
             }
         }
     }
 
-    private void run(Share share, Job job, Consumer<ProducedBatch> afterLeg) {
+    private void run(Share share, Turn turn) {
+        Job job = turn.job();
         share.running++;
         job.search
                 .runLeg(led, engine)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             share.running--;
-                            job.isBusy = false;
                             if (failure == null) {
-                                takeWaiting(job).forEach(afterLeg);
+                                job.isBusy = false;
+                                share.noteIfDone(turn.key(), job);
+                                takeWaiting(job).forEach(turn.afterLeg());
                             } else {
+                                leaveLine(share, turn);
                                 refuseWaiting(job, Outcome.TIMED_OUT);
                             }
                             startNext(share);
@@ -197,6 +219,8 @@ final class LogSearches {
                     });
             share.line.stream().filter(turn -> turn.job().waiting.isEmpty()).forEach(turn -> leaveLine(share, turn));
             share.line.removeIf(turn -> turn.job().waiting.isEmpty());
+            share.finished.clear();
+            share.jobs.forEach(share::noteIfDone);
             makeRoom(share);
             share.jobs.values().removeIf(job -> !job.isBusy && tick - job.askedAtTick > IDLE_TICKS);
         }
