@@ -46,4 +46,21 @@ class LoweredRetentionTest extends MovedPartitionStory {
 
         assertThat(start()).isEqualTo(8);
     }
+
+    /** Such a limit is never recorded as applied, but it leaves nothing to trim again. */
+    @Test
+    void aLimitOfZeroIsAppliedOnce() {
+        spreadThirtyMessages();
+        configure(orders, Topic.RETENTION_BYTES, 0);
+        cluster.runFor(ofSeconds(5));
+        assertThat(start()).isEqualTo(30);
+        orders.fill(1);
+        cluster.runFor(ofSeconds(5));
+        assertThat(start()).isEqualTo(31);
+        long entries = orders.leader().statusOf(orders).end();
+
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(orders.leader().statusOf(orders).end()).isEqualTo(entries);
+    }
 }
