@@ -1,5 +1,8 @@
 package quire.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.http.ApiClient;
 import quire.http.ClusterReport;
@@ -125,6 +129,10 @@ final class JournalCommand {
                 return;
             }
             ClusterReport cluster = api.currentCluster();
+            if (!all && named.stream().allMatch(id -> hasCopiesButAllDamaged(Details.of(id, cluster)))) {
+                giveUpArchives(cluster);
+                return;
+            }
             List<Journal> journals = chosen(cluster);
             System.err.println(table(journals) + "\n");
             journals.forEach(journal -> System.err.println(LossPreview.of(Details.of(journal.id(), cluster)) + "\n"));
@@ -141,6 +149,36 @@ final class JournalCommand {
             output.print(Map.of("journals", ids, "lossAccepted", true), () -> "Journals " + ids + " may now go on.");
         }
 
+        private static boolean hasCopiesButAllDamaged(Details details) {
+            return !lacksCopies(details.journal())
+                    && details.replicas().stream()
+                            .filter(replica -> details.journal().inSync().contains(replica.node()))
+                            .allMatch(replica -> replica.status() instanceof ReplicaStatus status
+                                    && status.damage() == Damage.UNMENDED);
+        }
+
+        private void giveUpArchives(ClusterReport cluster) {
+            System.err.println("""
+                    Every copy in sync has damage that none can mend. Where that is in a partition's archive of forgotten producers,
+                    the archive would be given up from its start to just past the damage. No message is given up.
+
+                    WARNING: those producers can then write again, but a retry of a batch that they had stored is stored twice. If a
+                    replica is away, start it instead: it may have an intact copy.""");
+            requireConfirmation();
+            for (int id : named) {
+                int leader = requireNonNull(Details.of(id, cluster).journal().leader());
+                try {
+                    api.of(leader, ClusterApi.node(leader, cluster).address()).giveUpArchives(id);
+                } catch (IOException e) {
+                    throw new CommandFailure(
+                            CommandFailure.UNREACHABLE, "lost touch with node " + leader + ": " + e.getMessage());
+                }
+            }
+            output.print(
+                    Map.of("journals", named, "lossAccepted", true),
+                    () -> "Journals " + named + " may now give up their damaged archives.");
+        }
+
         private String partitionsAtStake(List<Journal> journals, ClusterReport cluster) {
             return LossPreview.ofPartitions(
                     journals.stream()
@@ -155,6 +193,10 @@ final class JournalCommand {
                     WARNING: a partition that has moved keeps older messages in the journals that it has left. If any of those are
                     lost, it gives up ALL ITS MESSAGES BEFORE THEM TOO, even those in healthy journals. Consume them first if you
                     want them. `quire topic describe` shows where each partition's pieces lie.""");
+            requireConfirmation();
+        }
+
+        private void requireConfirmation() {
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
@@ -170,7 +212,7 @@ final class JournalCommand {
                             .toList();
             if (journals.isEmpty() || !journals.stream().allMatch(AcceptLoss::lacksCopies)) {
                 throw new CommandFailure(
-                        "only a journal with fewer than two copies in sync has a loss to accept; see `quire journal list`");
+                        "only a journal with fewer than two copies in sync, or with damage in all of them, has a loss to accept; see `quire journal list`");
             }
             return journals;
         }

@@ -114,6 +114,11 @@ public final class ApiClient {
         call("POST", "api/journal/accept-loss?journal=" + journal);
     }
 
+    /** This very node must lead the journal. */
+    public void giveUpArchives(int journal) throws IOException {
+        call("POST", "api/node/give-up-archives?journal=" + journal);
+    }
+
     /** This very node must be a controller that waits to vote. */
     public void acceptControllerLoss() throws IOException {
         call("POST", "api/controller/accept-loss");

@@ -110,6 +110,9 @@ public interface NodeView {
     /** While its controller has halted: the journals that have gone on without some replica, and the nodes that they went on with. */
     Map<Integer, List<Integer>> forkedJournals();
 
+    /** Whether it leads the journal, and has damaged archives there that no replica has mended. It may wait, so not for the port's thread. */
+    boolean giveUpDamagedArchives(int journal);
+
     /** Lets this controller vote without hearing from enough of the others to be sure that it has lost nothing. */
     void acceptControllerLoss();
 }

@@ -63,6 +63,7 @@ final class Routes {
                 orders.give(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
             case "POST /api/journal/accept-loss" ->
                 orders.give(request, new AdminCommand.AcceptLoss(request.number("journal")));
+            case "POST /api/node/give-up-archives" -> slowly(() -> giveUpArchives(request));
             case "POST /api/controller/accept-loss" -> slowly(() -> acceptControllerLoss(request));
             case "GET /api/tenants" -> slowly(tenants::list);
             case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
@@ -140,6 +141,18 @@ final class Routes {
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "duty must be one of " + List.of(NodeInfo.Duty.values()));
         }
+    }
+
+    private Response giveUpArchives(Request request) {
+        int journal = request.number("journal");
+        if (!node.giveUpDamagedArchives(journal)) {
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "node %d doesn't lead journal %d, or has no archive there that is damaged beyond mending; nothing was done"
+                            .formatted(node.broker().nodeId(), journal));
+        }
+        request.pass().audit("GiveUpArchives " + journal, "done");
+        return Response.text(Response.OK, "done");
     }
 
     private Response acceptControllerLoss(Request request) {

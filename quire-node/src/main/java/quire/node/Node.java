@@ -329,6 +329,11 @@ public final class Node implements NodeView {
     }
 
     @Override
+    public boolean giveUpDamagedArchives(int journal) {
+        return host.ask(engine -> engine.giveUpDamagedArchives(journal)).join();
+    }
+
+    @Override
     public RecalledCatalog recalledCatalog() {
         return host.ask(Engine::recollectCatalog).join().get();
     }

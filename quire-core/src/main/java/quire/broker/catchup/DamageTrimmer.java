@@ -2,8 +2,10 @@ package quire.broker.catchup;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ import quire.partition.Partition;
  * Gets a leader past damage in the only copy of its journal, once an operator has accepted loss. Until then nobody can
  * copy it, so nothing commits. Offsets have no gaps, so the damaged partition is trimmed to just after the damage,
  * once what lies before it has been set aside.
+ *
+ * <p>An operator can also give up the damage in archives that no replica can mend, though the journal has all its copies. A
+ * tenant can get past damaged messages by deleting them, but it can't trim an archive.
  */
 public final class DamageTrimmer {
     private static final Logger LOG = LoggerFactory.getLogger(DamageTrimmer.class);
@@ -39,6 +44,8 @@ public final class DamageTrimmer {
 
     /** The journal's loss epoch when each was first reported. An operator who has accepted a later loss was told of it. */
     private final Map<OffsetRange, Integer> known = new HashMap<>();
+
+    private final Set<OffsetRange> givenUpRows = new LinkedHashSet<>();
 
     public DamageTrimmer(
             LocalJournal journal,
@@ -76,6 +83,25 @@ public final class DamageTrimmer {
     /** All damage that has been reported is mended or gone. */
     void onMended() {
         known.clear();
+        givenUpRows.clear();
+    }
+
+    /** Returns whether any of it is in an archive, and this node leads. The rows before it go too, since it may supersede them. */
+    boolean giveUpArchivesAmong(List<OffsetRange> unmended) {
+        List<OffsetRange> rows = unmended.stream()
+                .filter(range -> PieceIds.isArchive(range.partitionId()))
+                .toList();
+        if (rows.isEmpty() || currentLog.get() == null) {
+            return false;
+        }
+        givenUpRows.addAll(rows);
+        return true;
+    }
+
+    /** While there is damage. */
+    void tick() {
+        givenUpRows.removeIf(rows -> currentLog.get() == null || journal.replica().startOffset(rows.partitionId()) >= rows.to());
+        givenUpRows.stream().filter(this::isCalledFor).findFirst().ifPresent(this::onDamaged);
     }
 
     /** The operator has given up the damage that was known. What shows only now may be read errors that pass. */
@@ -91,7 +117,7 @@ public final class DamageTrimmer {
     private boolean isCalledFor(OffsetRange damaged) {
         long id = damaged.partitionId();
         return currentLog.get() != null
-                && journal.row().isChosenAfterLoss(journal.self().node())
+                && (journal.row().isChosenAfterLoss(journal.self().node()) || givenUpRows.contains(damaged))
                 && journal.replica().startOffset(id) < damaged.to()
                 && CopySource.comingStarts(journal.replica()).getOrDefault(id, 0L) < damaged.to();
     }

@@ -53,6 +53,11 @@ public final class ReplicaRepair {
         trimmer.onDamaged(range);
     }
 
+    /** On an operator's word. Returns false unless this node leads, and has damage in an archive that no replica has mended. */
+    public boolean giveUpDamagedArchives() {
+        return damage() == Damage.UNMENDED && trimmer.giveUpArchivesAmong(damaged());
+    }
+
     /** Returns whether the batches were for a repair, and helped. */
     public boolean onBatches(CopyMessage.SomeBatches batches) {
         // A deleted partition's batches would be taken for a catch-up's, and be kept for an install that never comes.
@@ -70,6 +75,7 @@ public final class ReplicaRepair {
     public void tick() {
         if (isUnderWay()) {
             ticksWithoutHelp++;
+            trimmer.tick();
             puller.tick();
             puller.pull(() -> REPLIES_PER_REQUEST);
         }

@@ -393,6 +393,11 @@ public final class Engine implements Broker {
         return HoldingsReporter.report(store, journals);
     }
 
+    /** See {@code ReplicaRepair.giveUpDamagedArchives}. */
+    public boolean giveUpDamagedArchives(int journal) {
+        return journals.get(journal) instanceof HostedJournal hosted && hosted.giveUpDamagedArchives();
+    }
+
     /** See {@link MetadataFeed#recollect}. */
     public Supplier<RecalledCatalog> recollectCatalog() {
         return feed.recollect(List.of());

@@ -140,6 +140,10 @@ public final class HostedJournal {
         repair.onDamaged(range);
     }
 
+    public boolean giveUpDamagedArchives() {
+        return repair.giveUpDamagedArchives();
+    }
+
     public boolean hasArrivals() {
         return !moves.arriving().isEmpty();
     }
