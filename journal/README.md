@@ -275,6 +275,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [producer-ids-without-a-quorum](producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [batches-that-come-after-the-sweep](batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
 - [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
+- [an-archive-damaged-everywhere](an-archive-damaged-everywhere.md): forgotten producers waited for good, and no loss could be accepted
+- [racing-writers-overshoot](racing-writers-overshoot.md): every node took the same room in `stored-bytes` for its own
+- [searches-at-rest](searches-at-rest.md): failed searches kept a tenant's others out
 - [a-producer-that-returns-to-many-partitions](a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [followers-that-answer-but-get-nothing](followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through
 - [a-follower-counts-what-was-trimmed](a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota

@@ -13,6 +13,8 @@ The check was in the front end, before the engine could recognise a repeat, so t
 - *The node that admits a write asks.* It counts the replicas that it has in sync, and asks the leaders of the tenant's other
   journals. Nobody keeps anything for another node, so a failover has nothing to rebuild. With three nodes no message is sent.
 
+The next two paragraphs tell how it began. [A node now waits for an allowance](racing-writers-overshoot.md).
+
 **When it counts.** At a tenant's first write, after letting in a 64th of the limit divided by the number of nodes, and when a
 batch doesn't fit. With 100 GiB and thirty nodes that is once in 53 MiB, so a quiet tenant is counted about once in a node's life.
 

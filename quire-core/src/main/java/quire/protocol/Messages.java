@@ -232,8 +232,10 @@ public final class Messages {
             .add(
                     29,
                     StoredBytes.class,
-                    (m, out) -> out.int64(m.id()).list(m.bytes(), (item, o) -> o.int64(item)),
-                    in -> new StoredBytes(in.int64(), in.list(ByteReader::int64)))
+                    (m, out) -> out.int64(m.id())
+                            .list(m.bytes(), (item, o) -> o.int64(item))
+                            .list(m.declared(), (item, o) -> o.int64(item)),
+                    in -> new StoredBytes(in.int64(), in.list(ByteReader::int64), in.list(ByteReader::int64)))
             .add(
                     30,
                     FrontEndMessage.Question.class,

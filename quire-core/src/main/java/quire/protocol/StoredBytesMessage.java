@@ -25,8 +25,11 @@ public sealed interface StoredBytesMessage extends Message {
         }
     }
 
-    /** @param bytes for each piece in the question, what it and the pieces before it retain; 0 if this node can't tell */
-    record StoredBytes(long id, List<Long> bytes) implements StoredBytesMessage {
+    /**
+     * @param bytes for each piece in the question, what it and the pieces before it retain; 0 if this node can't tell
+     * @param declared for each, what this node may yet add to all that the piece's tenant stores
+     */
+    record StoredBytes(long id, List<Long> bytes, List<Long> declared) implements StoredBytesMessage {
         public static final long ABSENT = -1;
     }
 }

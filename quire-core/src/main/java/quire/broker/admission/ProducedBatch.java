@@ -30,15 +30,19 @@ public record ProducedBatch(
 
     /** The same, but that its result tells of a search. */
     ProducedBatch afterSearching(long bytes) {
+        return answeredTo(result -> done.accept(result.afterSearching(bytes)));
+    }
+
+    ProducedBatch beforeAnswer(Runnable action) {
+        return answeredTo(result -> {
+            action.run();
+            done.accept(result);
+        });
+    }
+
+    private ProducedBatch answeredTo(Consumer<AppendResult> other) {
         return new ProducedBatch(
-                topic,
-                route,
-                batch,
-                expectedOffset,
-                wentBackInEpoch,
-                reusesSequences,
-                result -> done.accept(result.afterSearching(bytes)),
-                arrivedNanos);
+                topic, route, batch, expectedOffset, wentBackInEpoch, reusesSequences, other, arrivedNanos);
     }
 
     public void refuse(Outcome outcome, Telemetry telemetry) {

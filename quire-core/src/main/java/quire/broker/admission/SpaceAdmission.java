@@ -31,25 +31,30 @@ public final class SpaceAdmission {
 
     /**
      * @param inSync gives a journal's committed state, or null unless this node is in its in-sync set
-     * @param knowsOfEveryTrim whether such a state shows all the room that has been made. If not, the quota leaves that
-     *     journal to its leader to count.
+     * @param leads whether it serves a journal as its leader, and so has applied all that its predecessors committed
+     * @param mayHoldUnappliedTrim whether a follower's state may not show all the room that has been made. If so, the quota
+     *     leaves that journal to its leader to count.
      */
     public SpaceAdmission(
+            int self,
             ClusterState cluster,
             IntFunction<@Nullable JournalState> inSync,
-            IntPredicate knowsOfEveryTrim,
+            IntPredicate leads,
+            IntPredicate mayHoldUnappliedTrim,
             Network network,
             LongSupplier requestIds,
             Supplier<CompletableFuture<Boolean>> sync) {
         TenantBytes local = new TenantBytes(
                 cluster.catalog(),
-                journal -> inSync.apply(journal) instanceof JournalState state && knowsOfEveryTrim.test(journal)
+                journal -> inSync.apply(journal) instanceof JournalState state
+                                && (leads.test(journal) || !mayHoldUnappliedTrim.test(journal))
                         ? state
-                        : null);
+                        : null,
+                leads);
         this.tenants = cluster.catalog().tenants();
-        this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
-        this.quota = new StoredBytesQuota(cluster, local, census);
-        this.reserve = new QuietReserve(new TenantBytes(cluster.catalog(), inSync));
+        this.census = new StoredBytesCensus(self, local, cluster::topology, network, requestIds);
+        this.quota = new StoredBytesQuota(self, cluster, local, census);
+        this.reserve = new QuietReserve(new TenantBytes(cluster.catalog(), inSync, leads));
         this.pace = new ArchivePace(cluster);
         this.sync = sync;
     }
@@ -61,7 +66,10 @@ public final class SpaceAdmission {
      * @param archiveBytes see {@code Sequencer.archiveBytesIfNewProducer}
      */
     boolean holdsBack(ProducedBatch write, long archiveBytes) {
-        return pace.holdsBack(write.topic().tenant(), archiveBytes);
+        String tenant = write.topic().tenant();
+        return !tenant.equals(Topic.GROUPS)
+                && (pace.holdsBack(tenant, archiveBytes)
+                        || quota.check(tenant, write.batch().length) == StoredBytesQuota.Verdict.UNSURE);
     }
 
     /** @param headroom of the journal's disks */
@@ -89,10 +97,14 @@ public final class SpaceAdmission {
         return sync.get();
     }
 
-    void charge(ProducedBatch write, int journal, long archiveBytes) {
-        pace.charge(write.topic().tenant(), archiveBytes);
-        quota.charge(write.topic().tenant(), write.batch().length);
-        reserve.charge(write.topic().tenant(), journal, write.batch().length);
+    /** Returns the write that is to be answered in its place. */
+    ProducedBatch charge(ProducedBatch write, int journal, long archiveBytes) {
+        String tenant = write.topic().tenant();
+        pace.charge(tenant, archiveBytes);
+        reserve.charge(tenant, journal, write.batch().length);
+        return quota.charge(tenant, write.batch().length) instanceof Runnable release
+                ? write.beforeAnswer(release)
+                : write;
     }
 
     /** To be called at each tick for each journal that this node leads. */
@@ -103,7 +115,7 @@ public final class SpaceAdmission {
     }
 
     public void receive(int from, StoredBytesMessage message) {
-        census.receive(from, message);
+        census.receive(from, message, quota::declared);
     }
 
     public void tick() {

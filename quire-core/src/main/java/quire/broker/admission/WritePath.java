@@ -163,7 +163,7 @@ public final class WritePath {
             write.refuse(Outcome.UNEXPECTED_OFFSET, telemetry);
             return;
         }
-        spaceAdmission.charge(write, journalId, archiveBytes(write));
+        ProducedBatch charged = spaceAdmission.charge(write, journalId, archiveBytes(write));
         if (sequencer.restorationFor(write.pieceId(), write.batch(), sender, log.isArchiving())
                 instanceof Payload.RestoreProducer restored) {
             sequencer.appended(log.leader().append(restored), restored);
@@ -172,7 +172,7 @@ public final class WritePath {
         Payload.Batch batch = new Payload.Batch(write.pieceId(), write.batch());
         sequencer.appended(log.leader().append(batch), batch);
         outOfSequence.onAppended(write);
-        inFlight.await(write, baseOffset);
+        inFlight.await(charged, baseOffset);
     }
 
     public void onApplied(Entry entry, Payload.Batch batch) {

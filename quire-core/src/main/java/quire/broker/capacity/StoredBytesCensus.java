@@ -1,12 +1,13 @@
 package quire.broker.capacity;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import quire.model.JournalRow;
 import quire.model.Network;
@@ -20,20 +21,26 @@ import quire.protocol.StoredBytesMessage.WantStoredBytes;
 
 /**
  * Asks other journals' leaders what a tenant's partitions store, and answers the same from them. Each partition is counted
- * once, through its latest piece. A journal that doesn't answer in time counts as empty, so a fault can let a tenant store
- * more than its limit, but can never refuse one within it.
+ * once, through its latest piece. A journal that doesn't answer in time counts as empty, unless this node follows it. So a fault
+ * can let a tenant store more than its limit, but can never refuse one within it.
  */
 public final class StoredBytesCensus {
     private static final int PIECES_PER_QUESTION = 4000;
     private static final int PATIENCE_TICKS = Ticks.ofMillis(600);
 
+    interface Result {
+        /** @param declared by the other nodes that answered: see {@link Allowance} */
+        void accept(long bytes, long declared);
+    }
+
     /** One tenant's sum over the partitions that were asked about. */
     private static final class Tally {
-        final LongConsumer done;
+        final Result done;
+        final Int2LongOpenHashMap declaredByNode = new Int2LongOpenHashMap(0);
         int awaited;
         long bytes;
 
-        Tally(int awaited, LongConsumer done) {
+        Tally(int awaited, Result done) {
             this.awaited = awaited;
             this.done = done;
         }
@@ -41,7 +48,7 @@ public final class StoredBytesCensus {
         void add(long more) {
             bytes += more;
             if (--awaited == 0) {
-                done.accept(bytes);
+                done.accept(bytes, declaredByNode.values().longStream().sum());
             }
         }
     }
@@ -57,6 +64,7 @@ public final class StoredBytesCensus {
 
     private record Question(List<Lookup> lookups, long tick) {}
 
+    private final int self;
     private final TenantBytes local;
     private final Supplier<Topology> topology;
     private final Network network;
@@ -65,7 +73,9 @@ public final class StoredBytesCensus {
     private final Map<Long, Question> unanswered = new LinkedHashMap<>();
     private long tick;
 
-    public StoredBytesCensus(TenantBytes local, Supplier<Topology> topology, Network network, LongSupplier requestIds) {
+    public StoredBytesCensus(
+            int self, TenantBytes local, Supplier<Topology> topology, Network network, LongSupplier requestIds) {
+        this.self = self;
         this.local = local;
         this.topology = topology;
         this.network = network;
@@ -73,7 +83,7 @@ public final class StoredBytesCensus {
     }
 
     /** Calls {@code done} exactly once: at once if there is nobody to ask, and within two seconds otherwise. */
-    void count(List<Route> partitions, LongConsumer done) {
+    void count(List<Route> partitions, Result done) {
         Tally tally = new Tally(partitions.size() + 1, done);
         partitions.forEach(route -> ask(new Lookup(route, false, tally)));
         tally.add(0);
@@ -82,7 +92,7 @@ public final class StoredBytesCensus {
     private void ask(Lookup lookup) {
         JournalRow row = topology.get().journal(lookup.address().journal());
         if (!row.hasLeader()) {
-            lookup.tally().add(0);
+            doWithout(lookup);
             return;
         }
         Question question = unsentByNode.computeIfAbsent(row.leader(), _ -> new Question(new ArrayList<>(), tick));
@@ -100,9 +110,14 @@ public final class StoredBytesCensus {
             Question question = questions.next();
             if (tick - question.tick() > PATIENCE_TICKS) {
                 questions.remove();
-                question.lookups().forEach(lookup -> lookup.tally().add(0));
+                question.lookups().forEach(this::doWithout);
             }
         }
+        hurry();
+    }
+
+    /** For a count that a write is waiting for. */
+    void hurry() {
         unsentByNode.forEach(this::send);
         unsentByNode.clear();
     }
@@ -116,17 +131,26 @@ public final class StoredBytesCensus {
                         id, question.lookups().stream().map(Lookup::address).toList()));
     }
 
-    public void receive(int from, StoredBytesMessage message) {
+    /** @param declaredHere for the tenant of a piece */
+    public void receive(int from, StoredBytesMessage message, LongUnaryOperator declaredHere) {
         switch (message) {
-            case WantStoredBytes(long id, var pieces) ->
+            case WantStoredBytes(long id, var pieces) -> {
+                List<Long> declared = pieces.stream()
+                        .map(piece -> from == self ? 0 : declaredHere.applyAsLong(piece.pieceId()))
+                        .toList();
                 network.send(
                         from,
                         new StoredBytes(
-                                id, pieces.stream().map(this::bytesThrough).toList()));
-            case StoredBytes(long id, var bytes) -> {
+                                id, pieces.stream().map(this::bytesThrough).toList(), declared));
+            }
+            case StoredBytes(long id, var bytes, var declared) -> {
                 if (unanswered.remove(id) instanceof Question question) {
                     for (int i = 0; i < question.lookups().size(); i++) {
-                        onAnswer(question.lookups().get(i), i < bytes.size() ? bytes.get(i) : 0);
+                        Lookup lookup = question.lookups().get(i);
+                        if (i < declared.size() && declared.get(i) > 0) {
+                            lookup.tally().declaredByNode.mergeLong(from, declared.get(i), Math::max);
+                        }
+                        onAnswer(lookup, i < bytes.size() ? bytes.get(i) : 0);
                     }
                 }
             }
@@ -143,8 +167,14 @@ public final class StoredBytesCensus {
     private void onAnswer(Lookup lookup, long bytes) {
         if (bytes == StoredBytes.ABSENT && lookup.route().hasMoved() && !lookup.ofPrevious()) {
             ask(new Lookup(lookup.route(), true, lookup.tally()));
+        } else if (bytes == 0) {
+            doWithout(lookup);
         } else {
             lookup.tally().add(Math.max(0, bytes));
         }
+    }
+
+    private void doWithout(Lookup lookup) {
+        lookup.tally().add(Math.max(0, bytesThrough(lookup.address())));
     }
 }

@@ -1,22 +1,25 @@
 package quire.broker.capacity;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Quota;
 import quire.model.Tenants;
 import quire.model.Ticks;
+import quire.model.Topic;
 import quire.model.Topology;
 
 /**
  * Holds each tenant to its {@link Quota#STORED_BYTES} for the whole cluster. A node goes by its last count plus what it
- * has let in since, and counts again when that has grown by a small part of the limit, or reaches it. So a tenant that is
+ * has let in since, and counts again when that reaches the limit, or its {@link Allowance} runs low. So a tenant that is
  * idle, or writes little beside its limit, costs nothing.
  */
 public final class StoredBytesQuota {
-    /** All the nodes together let in at most this part of the limit before they count again. */
-    private static final int UNCOUNTED_PARTS = 64;
+    /** The nodes' slices add up to this part of the limit. */
+    private static final int UNDECLARED_PARTS = 64;
 
     private static final int FRESH_TICKS = Ticks.PER_SECOND;
     private static final long NEVER = Long.MIN_VALUE / 2;
@@ -24,17 +27,19 @@ public final class StoredBytesQuota {
     public enum Verdict {
         FITS,
         OVER,
-        /** It didn't fit when last counted, but room may have been made since. A count is under way. */
+        /** Only another count can tell, and one is under way or soon will be. Room may have been made, or taken, since the last. */
         UNSURE
     }
 
     private static final class Estimate {
-        long limit;
+        final Allowance allowance = new Allowance();
+        long limit = Quota.UNLIMITED;
         long countedBytes;
         long admittedSince;
         long countedTick = NEVER;
         long countedLineup;
         int restTicks;
+        long retryTick;
         boolean counting;
 
         long bytes() {
@@ -42,6 +47,7 @@ public final class StoredBytesQuota {
         }
     }
 
+    private final int self;
     private final ClusterState cluster;
     private final Tenants tenants;
     private final TenantBytes local;
@@ -51,7 +57,8 @@ public final class StoredBytesQuota {
     private long lineup;
     private long tick;
 
-    public StoredBytesQuota(ClusterState cluster, TenantBytes local, StoredBytesCensus census) {
+    public StoredBytesQuota(int self, ClusterState cluster, TenantBytes local, StoredBytesCensus census) {
+        this.self = self;
         this.cluster = cluster;
         this.tenants = cluster.catalog().tenants();
         this.local = local;
@@ -65,19 +72,28 @@ public final class StoredBytesQuota {
         }
         Estimate estimate = estimates.computeIfAbsent(tenant, _ -> new Estimate());
         if (estimate.limit != limit) {
-            // Only an operator can end a rest like this.
             estimate.limit = limit;
+            estimate.allowance.revoke();
+            // Only an operator can end a rest like this.
             estimate.restTicks = 0;
         }
-        if (!estimate.counting && tick - estimate.countedTick >= estimate.restTicks && isDue(estimate, bytes, limit)) {
-            recount(tenant, estimate, limit - bytes);
+        if (!estimate.counting && isDue(estimate, bytes)) {
+            recount(tenant, estimate, bytes);
         }
-        if (estimate.bytes() + bytes <= limit) {
-            return Verdict.FITS;
+        Verdict verdict = judge(estimate, bytes);
+        if (verdict == Verdict.UNSURE && estimate.counting) {
+            census.hurry();
+        }
+        return verdict;
+    }
+
+    private Verdict judge(Estimate estimate, int bytes) {
+        if (estimate.bytes() + bytes <= estimate.limit) {
+            return bytes <= estimate.allowance.left(tick) ? Verdict.FITS : Verdict.UNSURE;
         }
         boolean isFresh =
                 tick - estimate.countedTick <= estimate.restTicks + FRESH_TICKS && estimate.countedLineup == lineup();
-        return isFresh || bytes > limit ? Verdict.OVER : Verdict.UNSURE;
+        return isFresh || bytes > estimate.limit ? Verdict.OVER : Verdict.UNSURE;
     }
 
     /** Rises when a leader or an in-sync set changes. A count from before may have come from a replica that was left behind. */
@@ -95,40 +111,71 @@ public final class StoredBytesQuota {
         return now.epoch() != before.epoch() || !now.inSync().equals(before.inSync());
     }
 
-    public void charge(String tenant, int bytes) {
-        if (estimates.get(tenant) instanceof Estimate estimate) {
-            estimate.admittedSince += bytes;
+    /** Returns what to run once the batch has been answered, or null if nothing is counted for the tenant. */
+    public @Nullable Runnable charge(String tenant, int bytes) {
+        if (!(estimates.get(tenant) instanceof Estimate estimate)) {
+            return null;
         }
+        estimate.admittedSince += bytes;
+        estimate.allowance.spend(bytes, tick);
+        return () -> estimate.allowance.onAnswered(bytes);
     }
 
-    private boolean isDue(Estimate estimate, int bytes, long limit) {
-        int nodes = cluster.topology().nodes().size();
-        return estimate.countedTick == NEVER
-                || estimate.bytes() + bytes > limit
-                || estimate.admittedSince + bytes > limit / UNCOUNTED_PARTS / nodes;
+    /** For another node's count. */
+    public long declared(long pieceId) {
+        return cluster.catalog().topicOfPartition(pieceId) instanceof Topic topic
+                        && estimates.get(topic.tenant()) instanceof Estimate estimate
+                ? estimate.allowance.declared(tick)
+                : 0;
     }
 
-    private void recount(String tenant, Estimate estimate, long mostThatFits) {
-        TenantBytes.Count here = local.count(tenant);
+    private int nodes() {
+        return cluster.topology().nodes().size();
+    }
+
+    /** It counts before the allowance is used up, so that a steady writer seldom waits. */
+    private boolean isDue(Estimate estimate, int bytes) {
+        long rested = tick - estimate.countedTick;
+        if (estimate.countedTick == NEVER || estimate.bytes() + bytes > estimate.limit) {
+            return rested >= estimate.restTicks;
+        }
+        long spare = estimate.allowance.left(tick) - bytes;
+        return spare < 0
+                ? rested >= Math.min(estimate.restTicks, Allowance.LIFE_TICKS) && tick >= estimate.retryTick
+                : rested >= estimate.restTicks && spare < estimate.allowance.slice() / 2;
+    }
+
+    private void recount(String tenant, Estimate estimate, int bytes) {
+        TenantBytes.Census here = local.count(tenant);
         long covered = estimate.admittedSince;
         long startTick = tick;
         long startLineup = lineup();
         estimate.restTicks = here.restTicks();
-        if (here.bytes() > mostThatFits) {
+        if (here.bytesHeld() + bytes > estimate.limit) {
             // Whatever the other nodes hold, it doesn't fit.
-            estimate.countedBytes = here.bytes();
+            estimate.countedBytes = here.bytesHeld();
             estimate.admittedSince = 0;
             estimate.countedTick = tick;
             estimate.countedLineup = startLineup;
             return;
         }
+        Allowance allowance = estimate.allowance;
+        long uncommitted = allowance.uncommitted();
+        allowance.setSlice(estimate.limit / UNDECLARED_PARTS / nodes());
+        // All the nodes together claim about half of the room. A part of a batch would only be in the others' way.
+        long share = (estimate.limit - Math.max(here.bytesHeld(), estimate.bytes())) / 2 / nodes();
+        allowance.claimUpTo(allowance.slice() + Math.max(1, share / bytes) * bytes, tick);
         estimate.counting = true;
-        census.count(here.uncounted(), elsewhere -> {
-            estimate.countedBytes = here.bytes() + elsewhere;
+        census.count(here.ledElsewhere(), (elsewhere, declared) -> {
+            estimate.countedBytes = here.bytesLed() + elsewhere;
             estimate.admittedSince -= covered;
             estimate.countedTick = startTick;
             estimate.countedLineup = startLineup;
             estimate.counting = false;
+            boolean fits =
+                    allowance.settleClaim(estimate.limit - estimate.bytes() - uncommitted - declared, bytes, tick);
+            // Nodes whose claims have defeated each other must not try again in step.
+            estimate.retryTick = fits ? 0 : tick + 1 + (HashCommon.mix(tick << 16 | self) & 3);
         });
     }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.Catalog;
 import quire.model.JournalLog;
@@ -24,19 +25,25 @@ public final class TenantBytes {
     /** Beyond so many uncommitted entries, it is cheaper to ask the leader than to look through them. */
     private static final int MOST_ENTRIES_TO_LOOK_AT = 32;
 
+    /** @param restTicks how long to wait before counting again, so that a large tenant can't keep the engine busy */
+    record Count(long bytes, int restTicks) {}
+
     /**
-     * @param uncounted the rest of the tenant's partitions
-     * @param restTicks how long to wait before counting again, so that a large tenant can't keep the engine busy
+     * @param bytesLed in the journals that this node leads. Only a leader knows of a commit at once.
+     * @param bytesHeld in those and the ones that it follows
+     * @param ledElsewhere the partitions that are not in {@code bytesLed}
      */
-    record Count(long bytes, List<Route> uncounted, int restTicks) {}
+    record Census(long bytesLed, long bytesHeld, List<Route> ledElsewhere, int restTicks) {}
 
     private final Catalog catalog;
     private final IntFunction<@Nullable JournalState> inSync;
+    private final IntPredicate leads;
 
     /** @param inSync gives a journal's committed state, or null unless this node is in its in-sync set */
-    public TenantBytes(Catalog catalog, IntFunction<@Nullable JournalState> inSync) {
+    public TenantBytes(Catalog catalog, IntFunction<@Nullable JournalState> inSync, IntPredicate leads) {
         this.catalog = catalog;
         this.inSync = inSync;
+        this.leads = leads;
     }
 
     /**
@@ -56,23 +63,27 @@ public final class TenantBytes {
     }
 
     /** The whole of each partition whose open piece is here. That piece knows the sizes of the others. */
-    Count count(String tenant) {
-        long bytes = 0;
+    Census count(String tenant) {
+        long bytesLed = 0;
+        long bytesHeld = 0;
         int lookups = 0;
-        List<Route> uncounted = new ArrayList<>();
+        List<Route> ledElsewhere = new ArrayList<>();
         for (Topic topic : catalog.topicsOf(tenant)) {
             lookups += topic.partitionCount();
             for (int index = 0; index < topic.partitionCount(); index++) {
                 Route route = catalog.routeOf(topic, index);
                 JournalState state = inSync.apply(route.journal());
-                if (state != null && state.partition(route.pieceId()) instanceof Partition piece) {
-                    bytes += piece.retainedBytesWithHistory();
-                } else if (state == null || route.hasMoved()) {
-                    uncounted.add(route);
+                Partition piece = state == null ? null : state.partition(route.pieceId());
+                long bytes = piece == null ? 0 : piece.retainedBytesWithHistory();
+                bytesHeld += bytes;
+                if (state != null && leads.test(route.journal()) && (piece != null || !route.hasMoved())) {
+                    bytesLed += bytes;
+                } else {
+                    ledElsewhere.add(route);
                 }
             }
         }
-        return new Count(bytes, uncounted, restAfter(lookups));
+        return new Census(bytesLed, bytesHeld, ledElsewhere, restAfter(lookups));
     }
 
     /** As in {@link StoredBytes}. */
@@ -103,7 +114,7 @@ public final class TenantBytes {
                 }
             }
         }
-        return new Count(bytes, List.of(), restAfter(lookups));
+        return new Count(bytes, restAfter(lookups));
     }
 
     private long ownBytes(int journal, long pieceId) {

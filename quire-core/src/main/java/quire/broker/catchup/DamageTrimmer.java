@@ -100,7 +100,8 @@ public final class DamageTrimmer {
 
     /** While there is damage. */
     void tick() {
-        givenUpRows.removeIf(rows -> currentLog.get() == null || journal.replica().startOffset(rows.partitionId()) >= rows.to());
+        givenUpRows.removeIf(
+                rows -> currentLog.get() == null || journal.replica().startOffset(rows.partitionId()) >= rows.to());
         givenUpRows.stream().filter(this::isCalledFor).findFirst().ifPresent(this::onDamaged);
     }
 

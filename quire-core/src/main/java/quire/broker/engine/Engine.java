@@ -136,7 +136,14 @@ public final class Engine implements Broker {
         quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
         hotWindow = InFlightWindow.forHotJournals(config.windowBytes());
         spaceAdmission = new SpaceAdmission(
-                cluster, this::stateIfInSync, this::knowsOfEveryTrim, messenger, messenger::nextRequestId, this::sync);
+                nodeId(),
+                cluster,
+                this::stateIfInSync,
+                journal -> led(journal) != null,
+                journal -> TenantBytes.mayHoldUnappliedTrim(store.replica(journal)),
+                messenger,
+                messenger::nextRequestId,
+                this::sync);
         backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         history = new HistoryReader(
                 nodeId(), host, localPieces, backlogReads, cluster::topology, messenger::nextRequestId);
@@ -223,11 +230,6 @@ public final class Engine implements Broker {
     private @Nullable JournalState stateIfInSync(int journal) {
         boolean inSync = cluster.topology().journal(journal).inSync().contains(config.self());
         return inSync && !givenUp.contains(journal) ? store.replica(journal).state() : null;
-    }
-
-    /** A leader serves only once it has applied all that its predecessors committed. */
-    private boolean knowsOfEveryTrim(int journal) {
-        return led(journal) != null || !TenantBytes.mayHoldUnappliedTrim(store.replica(journal));
     }
 
     /** @param message anything but a {@link ControlMessage.ToController} */

@@ -40,7 +40,8 @@ class DamagedArchiveTest {
             orders.produce(batch(sequence)).awaitAcknowledged();
         }
         pushOut(PRODUCER - 49);
-        laterOffset = orders.produce(Content.idempotent("sent", LATER_PRODUCER, 0)).awaitAcknowledged();
+        laterOffset =
+                orders.produce(Content.idempotent("sent", LATER_PRODUCER, 0)).awaitAcknowledged();
         pushOut(LATER_PRODUCER + 1);
         orders.fill(100);
     }
@@ -134,7 +135,8 @@ class DamagedArchiveTest {
     }
 
     private static String contentsOf(SimulatedDisk disk, String name) {
-        ByteBuffer contents = ByteBuffer.allocate(disk.list().getOrDefault(name, 0L).intValue());
+        ByteBuffer contents =
+                ByteBuffer.allocate(disk.list().getOrDefault(name, 0L).intValue());
         try {
             disk.read(name, 0, contents);
         } catch (IOException e) {

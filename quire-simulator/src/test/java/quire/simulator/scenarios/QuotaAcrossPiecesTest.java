@@ -28,7 +28,6 @@ class QuotaAcrossPiecesTest extends MovedPartitionStory {
                 .orElseThrow();
     }
 
-    /** A node that has never counted lets the first write in, and counts. */
     private Outcome secondWriteUnder(int batches, SimulatedPartition partition) {
         cluster.administer(
                 new TenantCommand.SetQuotas("acme", Map.of(Quota.STORED_BYTES, (long) batches * BATCH_BYTES)));

@@ -29,7 +29,6 @@ class StoredBytesQuotaTest {
         cluster.runFor(ofSeconds(1));
     }
 
-    /** A node that has never counted lets the first write in, and counts. */
     private Outcome secondWriteTo(SimulatedPartition partition) {
         partition.produce("first").awaitOutcome();
         cluster.runFor(ofSeconds(1).dividedBy(2));
@@ -90,8 +89,7 @@ class StoredBytesQuotaTest {
         // By then that count is two seconds old.
         cluster.runFor(ofSeconds(3).dividedBy(2));
 
-        assertThat(first.produce("early").awaitOutcome()).isEqualTo(Outcome.UNAVAILABLE);
-        cluster.runFor(ofSeconds(1).dividedBy(2));
+        assertThat(first.produce("waits for a count").awaitOutcome()).isEqualTo(Outcome.OK);
         first.produce("paid").awaitAcknowledged();
     }
 

@@ -1,0 +1,102 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quire.broker.Outcome;
+import quire.model.Quota;
+import quire.model.TenantCommand;
+import quire.protocol.StoredBytesMessage;
+import quire.simulator.Attempt;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedPartition;
+
+/** A tenant writes to all its partitions at once, faster than any node can count. */
+class RacingWritersTest {
+    private static final int LIMIT = 1_000_000;
+    private static final int OVERHEAD_BYTES = 65;
+
+    /** The largest batches are each more than a 64th of the limit. */
+    @ParameterizedTest
+    @CsvSource({"3, 500, 8", "3, 5000, 4", "3, 90000, 1", "6, 500, 8", "6, 5000, 4", "6, 90000, 1", "9, 30000, 2"})
+    void theyFillTheQuotaAndExceedItByAtMostA64th(int nodes, int textBytes, int inFlight) {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(nodes).start();
+        List<SimulatedPartition> partitions = limitedTopic(cluster, 2 * nodes);
+
+        List<Attempt> attempts = new ArrayList<>();
+        int batchBytes = textBytes + OVERHEAD_BYTES;
+        while (attempts.size() * batchBytes < 4 * LIMIT) {
+            for (int i = 0; i < inFlight; i++) {
+                partitions.forEach(partition -> attempts.add(partition.produce("x".repeat(textBytes))));
+            }
+            cluster.runFor(ofMillis(5));
+        }
+
+        assertThat(attempts.stream().map(Attempt::awaitOutcome).distinct()).contains(Outcome.OVER_QUOTA);
+        long stored = attempts.stream().filter(Attempt::wasAcknowledged).count() * batchBytes;
+        assertThat(stored).isBetween((long) LIMIT - batchBytes, (long) LIMIT + LIMIT / 64);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 5000", "6, 5000", "6, 80000", "9, 50000"})
+    void noneIsRefusedWhileAllFit(int nodes, int textBytes) {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(nodes).start();
+        List<SimulatedPartition> partitions = limitedTopic(cluster, 2 * nodes);
+
+        List<Attempt> attempts = new ArrayList<>();
+        for (int i = 0; i < LIMIT / (textBytes + OVERHEAD_BYTES); i++) {
+            attempts.add(partitions.get(i % partitions.size()).produce("x".repeat(textBytes)));
+        }
+
+        assertThat(attempts.stream().map(Attempt::awaitOutcome).distinct()).containsOnly(Outcome.OK);
+    }
+
+    /** Each would otherwise add its part of the 64th, at every restart. */
+    @Test
+    void aNodeThatHasNeverCountedLetsNothingIn() {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(9).start();
+        List<SimulatedPartition> partitions = cluster.createTopic("acme.orders", 18, Map.of());
+        partitions.forEach(partition -> partition.produce("x".repeat(60_000)).awaitAcknowledged());
+        limit(cluster);
+
+        assertThat(partitions.stream()
+                        .map(partition -> partition.produce("more").awaitOutcome()))
+                .containsOnly(Outcome.OVER_QUOTA);
+    }
+
+    @Test
+    void aCountThatNobodyAnswersHoldsUpOnlyItsTenantAndNotForLong() {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(6).start();
+        SimulatedPartition orders = limitedTopic(cluster, 12).getFirst();
+        SimulatedPartition neighbour = cluster.createTopic("other.orders", 200, Map.of()).stream()
+                .filter(partition -> partition.journal() == orders.journal())
+                .findFirst()
+                .orElseThrow();
+        cluster.network().hold(sent -> sent.message() instanceof StoredBytesMessage);
+
+        Attempt large = orders.produce("x".repeat(50_000));
+        neighbour.produce("paid").awaitAcknowledged();
+
+        assertThat(large.isAnswered()).isFalse();
+        large.awaitAcknowledged();
+        assertThat(large.latency()).isLessThan(ofSeconds(1));
+    }
+
+    private static List<SimulatedPartition> limitedTopic(SimulatedCluster cluster, int count) {
+        List<SimulatedPartition> partitions = cluster.createTopic("acme.orders", count, Map.of());
+        limit(cluster);
+        return partitions;
+    }
+
+    private static void limit(SimulatedCluster cluster) {
+        cluster.administer(new TenantCommand.SetQuotas("acme", Map.of(Quota.STORED_BYTES, (long) LIMIT)));
+        cluster.runFor(ofSeconds(1));
+    }
+}
