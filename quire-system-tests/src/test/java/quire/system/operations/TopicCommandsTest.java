@@ -1,5 +1,8 @@
 package quire.system.operations;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,6 +166,26 @@ class TopicCommandsTest {
         assertThat(CLUSTER.quire("consume", "acme.jobs", "-g", "acme.workers", "--until-end")
                         .checked())
                 .isEqualTo("c\n");
+    }
+
+    @Test
+    void itCommitsThePrintedMessagesEpochSoThatALossCannotMakeItSkip() {
+        CLUSTER.createTopic("acme.dated", 1);
+        CLUSTER.quireWithInput("a\n", "produce", "acme.dated").checked();
+        CLUSTER.quire("consume", "acme.dated", "-g", "acme.slow", "--until-end").checked();
+
+        var settings = new HashMap<>(CLUSTER.clientSettings());
+        settings.putAll(Map.of("group.id", "acme.slow", "enable.auto.commit", false));
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            var partition = new TopicPartition("acme.dated", 0);
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            var message = consumer.poll(Duration.ofSeconds(60)).iterator().next();
+
+            assertThat(message.leaderEpoch()).isPresent();
+            assertThat(consumer.committed(Set.of(partition)))
+                    .containsEntry(partition, new OffsetAndMetadata(1, message.leaderEpoch(), ""));
+        }
     }
 
     @Test
