@@ -269,6 +269,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [two-revocations-at-once](two-revocations-at-once.md): both succeeded, and one login stayed
 - [a-flag-given-as-false](a-flag-given-as-false.md): `with-topics=false` deleted a tenant's topics
 - [quire-consume-after-a-loss](quire-consume-after-a-loss.md): it committed without epochs, and its next run skipped new messages
+- [escapes-with-redirected-input](escapes-with-redirected-input.md): `quire consume` passed a tenant's escapes to a terminal
 - [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good
 - [a-waiting-fetch-across-a-recreation](a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's
 - [final-refusals-from-stale-state](final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedOutputStream;
-import java.io.Console;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -103,7 +102,7 @@ final class ConsumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        toTerminal = System.console() instanceof Console console && console.isTerminal();
+        toTerminal = Stdout.mayBeTerminal();
         boolean fromOffset = from.matches("\\d{1,18}");
         if (!fromOffset && !from.equals("start") && !from.equals("end")) {
             throw new CommandFailure(

@@ -1,5 +1,8 @@
 package quire.cli;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -11,7 +14,19 @@ import java.io.PrintStream;
  * that has had enough, such as {@code head}, is no failure, and shows only in {@link PrintStream#checkError}.
  */
 final class Stdout extends OutputStream {
+    private static final int FILE_TYPE = 0xf000;
+    private static final int CHARACTER_DEVICE = 0x2000;
+
     private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+
+    /** {@link System#console} won't do alone, since it wants standard input to be a terminal too. */
+    static boolean mayBeTerminal() {
+        try {
+            return ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE) == CHARACTER_DEVICE;
+        } catch (IOException | UnsupportedOperationException _) {
+            return System.console() instanceof Console console && console.isTerminal();
+        }
+    }
 
     @Override
     public void write(int value) throws IOException {

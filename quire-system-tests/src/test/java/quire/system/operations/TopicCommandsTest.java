@@ -1,5 +1,7 @@
 package quire.system.operations;
 
+import org.junit.jupiter.api.condition.OS;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import java.util.Set;
@@ -196,6 +198,21 @@ class TopicCommandsTest {
 
         assertThat(CLUSTER.quire("consume", "acme.lines", "--until-end").checked())
                 .isEqualTo("one\rstill one\ntwo\r\n\nlast\n");
+    }
+
+    @Test
+    void aTerminalGetsNoEscapesEvenIfTheInputIsRedirectedButAPipeGetsThemAll() {
+        String title = "\u001b]0;title\u0007";
+        CLUSTER.createTopic("acme.escapes", 1);
+        CLUSTER.quireWithInput(title + "\n", "produce", "acme.escapes").checked();
+        assertThat(CLUSTER.quire("consume", "acme.escapes", "-e").checked()).isEqualTo(title + "\n");
+
+        assumeTrue(Processes.isInstalled("script") && OS.LINUX.isCurrentOs(), "needs util-linux's script");
+        String command = String.join(
+                "' '", Distribution.command(List.of("consume", "acme.escapes", "-e", "-b", CLUSTER.bootstrap())));
+        assertThat(Processes.run("script", "-qec", "'" + command + "' < /dev/null", "/dev/null").checked())
+                .contains("title")
+                .doesNotContain("\u001b");
     }
 
     @Test
