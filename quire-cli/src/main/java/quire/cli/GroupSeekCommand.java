@@ -44,6 +44,11 @@ final class GroupSeekCommand extends AdminVerb {
     @Option(names = "--partition", paramLabel = "N", description = "Default: all.")
     List<Integer> onlyPartitions = new ArrayList<>();
 
+    @Option(
+            names = "--back-only",
+            description = "Skip nothing: leave a partition that is behind PLACE, and begin one with no commit at its start.")
+    boolean backOnly;
+
     @Option(names = "--dry-run", description = "Show the moves without making them.")
     boolean dryRun;
 
@@ -55,7 +60,14 @@ final class GroupSeekCommand extends AdminVerb {
         var moves = new ArrayList<Move>();
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
         var table = new Table("TOPIC", "PARTITION", "FROM", "TO");
-        targets(admin, partitions(admin, committed.keySet())).forEach((at, offset) -> {
+        Set<TopicPartition> partitions = partitions(admin, committed.keySet());
+        Map<TopicPartition, Long> targets = targets(admin, partitions);
+        if (backOnly) {
+            Map<TopicPartition, Long> unread = Offsets.at(OffsetSpec.earliest(), admin, partitions);
+            unread.putAll(committed);
+            targets.replaceAll((at, target) -> Math.min(target, unread.getOrDefault(at, 0L)));
+        }
+        targets.forEach((at, offset) -> {
             moves.add(new Move(at.topic(), at.partition(), committed.get(at), offset));
             offsets.put(at, new OffsetAndMetadata(offset));
             table.row(at.topic(), at.partition(), Objects.toString(committed.get(at), ""), offset);

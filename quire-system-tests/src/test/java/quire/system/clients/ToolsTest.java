@@ -1,5 +1,6 @@
 package quire.system.clients;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +85,25 @@ class ToolsTest {
         assertThat(quire("group describe shop.billing --json").checked()).contains("\"lag\" : 0");
         quire("group delete shop.billing").checked();
         assertThat(quire("group describe shop.billing").err()).contains("there is no group");
+    }
+
+    @Test
+    void theSeekThatTheRunbookAdvisesAfterALossSkipsNothing() throws InterruptedException {
+        List<String> topics = List.of("mill.ahead", "mill.behind", "mill.unread");
+        topics.forEach(ToolsTest::topicWithFiveMessages);
+        Instant time = Instant.now().plusMillis(1);
+        Thread.sleep(2);
+        CLUSTER.quireWithInput("f\n", "produce", "mill.ahead").checked();
+        quire("group seek mill.g --topic mill.ahead --to end").checked();
+        quire("group seek mill.g --topic mill.behind --to 2").checked();
+
+        quire("group seek mill.g --to " + time + " --back-only --topic " + String.join(" --topic ", topics))
+                .checked();
+
+        assertThat(quire("group describe mill.g").checked())
+                .containsPattern("mill.ahead +0 +5 +6 ")
+                .containsPattern("mill.behind +0 +2 +5 ")
+                .containsPattern("mill.unread +0 +0 +5 ");
     }
 
     /** Each would otherwise keep trying, and end with a timeout instead of this message. */
