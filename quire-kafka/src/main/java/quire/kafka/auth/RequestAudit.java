@@ -1,5 +1,9 @@
 package quire.kafka.auth;
 
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,6 +38,7 @@ import quire.security.AuditShare;
 final class RequestAudit {
     private static final int NAMES_PER_LINE = 25;
     private static final int MAX_NAME_CHARS = 256;
+    private static final String DONE = "done";
 
     /** They are trusted, so nothing of theirs is left out. */
     private static final AuditShare OPERATORS = new AuditShare(Integer.MAX_VALUE);
@@ -53,9 +58,10 @@ final class RequestAudit {
     static void served(
             RequestContext context, Needs needs, ApiMessage request, ApiMessage response, @Nullable Throwable failure) {
         List<String> subjects = subjects(needs, request);
-        String outcome = failure == null
+        String result = failure == null
                 ? outcome(response)
                 : Errors.forException(failure).name();
+        String outcome = !isDryRun(request) ? result : result.equals(DONE) ? "dry run" : "dry run: " + result;
         for (int from = 0; from < subjects.size(); from += NAMES_PER_LINE) {
             List<String> some = subjects.subList(from, Math.min(subjects.size(), from + NAMES_PER_LINE));
             shareOf(context)
@@ -65,6 +71,16 @@ final class RequestAudit {
                             context.header().apiKey().name + " " + String.join(" ", some),
                             outcome);
         }
+    }
+
+    private static boolean isDryRun(ApiMessage request) {
+        return switch (request) {
+            case CreateTopicsRequestData data -> data.validateOnly();
+            case CreatePartitionsRequestData data -> data.validateOnly();
+            case AlterConfigsRequestData data -> data.validateOnly();
+            case IncrementalAlterConfigsRequestData data -> data.validateOnly();
+            default -> false;
+        };
     }
 
     private static List<String> subjects(Needs needs, ApiMessage request) {
@@ -101,7 +117,7 @@ final class RequestAudit {
         }
         var errors = new TreeMap<>(counted.errorCounts());
         errors.remove(Errors.NONE);
-        return errors.isEmpty() ? "done" : errors.toString();
+        return errors.isEmpty() ? DONE : errors.toString();
     }
 
     private static String origin(RequestContext context) {

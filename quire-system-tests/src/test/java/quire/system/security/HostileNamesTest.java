@@ -1,5 +1,12 @@
 package quire.system.security;
 
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +72,34 @@ class HostileNamesTest {
             assertThat(cluster.logs().contains("DeleteTopics acme.evidence")).isEqualTo(deleted);
             assertThat(cluster.logs()).doesNotContain(FORGED);
         }
+    }
+
+    @Test
+    void aDryRunIsNotRecordedAsAChange() throws Exception {
+        ClientLogin carol = cluster.createTenant("carol");
+        try (Admin admin = Admin.create(cluster.settings(carol));
+                Socket socket = logIn(carol)) {
+            admin.createTopics(List.of(new NewTopic("carol.t", 1, (short) 3))).all().get();
+            byte topic = ConfigResource.Type.TOPIC.id();
+            var create = new CreateTopicsRequestData().setValidateOnly(true);
+            create.topics().add(new CreatableTopic().setName("carol.dry").setNumPartitions(1).setReplicationFactor((short) 3));
+            var grow = new CreatePartitionsRequestData().setValidateOnly(true);
+            grow.topics().add(new CreatePartitionsTopic().setName("carol.t").setCount(2));
+            var replace = new AlterConfigsRequestData().setValidateOnly(true);
+            replace.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceType(topic).setResourceName("carol.t"));
+            var alter = new IncrementalAlterConfigsRequestData().setValidateOnly(true);
+            alter.resources().add(new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceType(topic).setResourceName("carol.t"));
+            for (ApiMessage request : List.of(create, grow, replace, alter)) {
+                call(socket, request, 1, "");
+            }
+        }
+        assertThat(cluster.logs())
+                .contains(
+                        "CreateTopics carol.t\" outcome=\"done\"",
+                        "CreateTopics carol.dry\" outcome=\"dry run\"",
+                        "CreatePartitions carol.t\" outcome=\"dry run\"",
+                        "\"AlterConfigs carol.t\" outcome=\"dry run\"",
+                        "IncrementalAlterConfigs carol.t\" outcome=\"dry run\"");
     }
 
     @Test
