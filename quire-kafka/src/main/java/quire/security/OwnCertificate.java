@@ -26,6 +26,7 @@ final class OwnCertificate {
 
     private final String file;
     private final List<X509Certificate> chain;
+    private final String pem;
     private final Instant expiry;
     private final TlsContext whileValid;
 
@@ -37,6 +38,7 @@ final class OwnCertificate {
             throws GeneralSecurityException, IOException {
         this.file = file;
         chain = Pem.certificates(chainText);
+        pem = Pem.encode("CERTIFICATE", chain.getFirst().getEncoded());
         whileValid = new TlsContext(chain, keyText, authorities);
         afterExpiry = new TlsContext(chain, keyText, authorities);
         require(names(host), "doesn't name this node's host, " + host);
@@ -63,6 +65,11 @@ final class OwnCertificate {
 
     String file() {
         return file;
+    }
+
+    /** Without the rest of its chain. */
+    String pem() {
+        return pem;
     }
 
     /** Its own, or that of an authority above it, whichever comes first. */

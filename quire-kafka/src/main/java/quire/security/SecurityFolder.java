@@ -1,5 +1,6 @@
 package quire.security;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -156,6 +157,12 @@ public final class SecurityFolder {
     public String trustedByClients() {
         Map<String, String> files = certificates.files();
         return files.getOrDefault(Secrets.AUTHORITIES, "") + "\n" + files.getOrDefault(Secrets.PUBLIC_CHAIN, "");
+    }
+
+    /** As PEM; null if Kafka clients are shown the node's own. */
+    public @Nullable String publicCertificate() {
+        OwnCertificate shown = certificates.forClients();
+        return shown.file().equals(Secrets.PUBLIC_CHAIN) ? shown.pem() : null;
     }
 
     private String describeExpiry(OwnCertificate own) {

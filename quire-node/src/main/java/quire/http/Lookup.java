@@ -75,10 +75,18 @@ final class Lookup {
                     "ssl.truststore.type",
                     "PEM",
                     "ssl.truststore.certificates",
-                    tls.folder().trustedByClients()));
+                    tls.folder().trustedByClients() + "\n" + publicCertificates(node)));
         }
         this.node = node;
         this.cluster = node.broker().cluster();
+    }
+
+    /** Their authority may be in no node's folder, so each node vouches for its own. */
+    private static String publicCertificates(NodeView node) {
+        return Survey.askAll(node, false).values().stream()
+                .map(NodeReport::publicCertificate)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining());
     }
 
     /** Names begin with their tenant, so "acme." finds that tenant with its topics and groups. */

@@ -24,6 +24,7 @@ import quire.storage.StoreStats;
  * @param givenUpFiles how many files of messages that were set aside are on its disk
  * @param reaches the nodes that have just answered it on the peer port; empty unless it was asked to try its links
  * @param diskHangs whether a trial flush has just failed or taken too long; it tries one when it tries its links
+ * @param publicCertificate null unless it shows Kafka clients another than the node's own
  */
 public record NodeReport(
         int id,
@@ -37,7 +38,8 @@ public record NodeReport(
         boolean holdsUsage,
         int givenUpFiles,
         Set<Integer> reaches,
-        boolean diskHangs) {
+        boolean diskHangs,
+        @Nullable String publicCertificate) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     NodeReport(
@@ -49,7 +51,7 @@ public record NodeReport(
             @Nullable QuorumStatus quorum,
             StoreStats storage,
             Set<Integer> reaches) {
-        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0, reaches, false);
+        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0, reaches, false, null);
     }
 
     /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
@@ -111,7 +113,8 @@ public record NodeReport(
                 !node.hasHandedOverUsage(),
                 givenUpFiles,
                 reaches,
-                diskHangs);
+                diskHangs,
+                tls == null ? null : tls.folder().publicCertificate());
     }
 
     boolean mayVote() {

@@ -86,7 +86,7 @@ record Survey(
         return addresses;
     }
 
-    private static Map<Integer, NodeReport> askAll(NodeView self, boolean triesLinks) {
+    static Map<Integer, NodeReport> askAll(NodeView self, boolean triesLinks) {
         Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
         var busy = new ConcurrentSkipListSet<Integer>();

@@ -140,7 +140,7 @@ final class Scene {
                         false,
                         0,
                         was.reaches(),
-                        true));
+                        true, null));
         return this;
     }
 

@@ -212,6 +212,27 @@ class CredentialsTest {
     }
 
     @Test
+    void theConsoleLooksThingsUpThoughEachNodeHasAPublicCertificateOfItsOwn() throws Exception {
+        var publicAuthority = new TestAuthority("public");
+        try (var second = new LoneNode(dir.resolve("second"), authority, HOST, node.port + 4);
+                var third = new LoneNode(dir.resolve("third"), authority, HOST, node.port + 8)) {
+            int id = 0;
+            for (LoneNode each : List.of(node, second, third)) {
+                publicAuthority.issue(dir, HOST, LONG);
+                Files.move(dir.resolve("node.pem"), each.security.resolve("public.pem"));
+                Files.move(dir.resolve("node.key"), each.security.resolve("public.key"));
+                each.start(++id, HOST, LoneNode.controllers(node.port));
+            }
+            Await.until("all three run", PATIENCE, () -> node.get("/api/cluster", "operator.ada").contains("\"health\":\"HEALTHY\",\"problems\""));
+
+            Await.until(
+                    "every node lists its groups",
+                    PATIENCE,
+                    () -> node.get("/api/search?q=acme", "operator.ada").startsWith("HTTP/1.1 200"));
+        }
+    }
+
+    @Test
     void nobodyButItsOwnerCanReadANodesData() throws Exception {
         Files.createDirectories(node.data);
         Files.setPosixFilePermissions(node.data, PosixFilePermissions.fromString("rwxr-xr-x"));
