@@ -107,7 +107,11 @@ final class Diagnosis {
     private String whyNoWrites(JournalRow row, List<Integer> inSync) {
         boolean leaderAtWork = inSync.contains(row.leader());
         if (row.hasLeader() && !leaderAtWork) {
-            return "leader " + row.leader() + " is gone, and no other has been elected";
+            // Its certificate may have expired, say, which ends no link that is open.
+            boolean runs = survey.current()
+                    && stateOf(survey.topology().node(row.leader()), survey.reports().get(row.leader())) == NodeState.SILENT;
+            return "leader " + row.leader()
+                    + (runs ? " doesn't answer, though the controller has it running" : " is gone, and no other has been elected");
         }
         List<Integer> full = inSync.stream().filter(survey::isFull).toList();
         if (leaderAtWork && !full.isEmpty() && inSync.size() - full.size() < JournalRow.MIN_COPIES) {

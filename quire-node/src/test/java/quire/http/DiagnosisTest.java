@@ -67,6 +67,15 @@ class DiagnosisTest {
     }
 
     @Test
+    void aLeaderThatTheControllerHasRunningIsNotCalledGone() {
+        Scene scene = new Scene(4).journal(4, 1, 2);
+
+        assertThat(scene.silence(4).diagnose().problems().getFirst())
+                .endsWith("leader 4 doesn't answer, though the controller has it running");
+        assertThat(scene.fence(4).diagnose().problems().getFirst()).contains("leader 4 is gone");
+    }
+
+    @Test
     void aLostFollowerCostsOnlyTheSpareCopy() {
         ClusterReport report = scene.fence(4).diagnose();
 
