@@ -274,6 +274,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-dry-run-audited-as-done](a-dry-run-audited-as-done.md): a tenant could log a change that never happened
 - [look-ups-with-public-certificates](look-ups-with-public-certificates.md): the console trusted only its own node's
 - [a-running-leader-called-gone](a-running-leader-called-gone.md): `quire status` misread an expired certificate
+- [restarts-under-systemd](restarts-under-systemd.md): five quick exits could have been the last
 - [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good
 - [a-waiting-fetch-across-a-recreation](a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's
 - [final-refusals-from-stale-state](final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
