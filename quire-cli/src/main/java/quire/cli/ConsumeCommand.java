@@ -167,7 +167,8 @@ final class ConsumeCommand implements Callable<Integer> {
                 out.write('\n');
                 // Without its epoch, a commit that comes after an accepted loss would pass for one of the new messages.
                 printed.put(
-                        new TopicPartition(topic, message.partition()), new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""));
+                        new TopicPartition(topic, message.partition()),
+                        new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""));
             }
             // This flushes, and tells when a reader such as `head` has had enough.
             if (out.checkError()) {

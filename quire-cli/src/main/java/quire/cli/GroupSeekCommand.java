@@ -46,7 +46,8 @@ final class GroupSeekCommand extends AdminVerb {
 
     @Option(
             names = "--back-only",
-            description = "Skip nothing: leave a partition that is behind PLACE, and begin one with no commit at its start.")
+            description =
+                    "Skip nothing: leave a partition that is behind PLACE, and begin one with no commit at its start.")
     boolean backOnly;
 
     @Option(names = "--dry-run", description = "Show the moves without making them.")

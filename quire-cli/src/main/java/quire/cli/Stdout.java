@@ -1,13 +1,13 @@
 package quire.cli;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * Standard output that fails the command if it can't be written, which a {@link PrintStream} would keep quiet about. A reader

@@ -100,8 +100,8 @@ class StaleNodeTest {
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
         var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs);
-        var own =
-                new NodeReport(7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles, Set.of(), false, null);
+        var own = new NodeReport(
+                7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles, Set.of(), false, null);
         afterOrder = report(true, drained(NodeState.READY, own));
         return quire("decommission 7 --timeout 0");
     }

@@ -109,9 +109,14 @@ final class Diagnosis {
         if (row.hasLeader() && !leaderAtWork) {
             // Its certificate may have expired, say, which ends no link that is open.
             boolean runs = survey.current()
-                    && stateOf(survey.topology().node(row.leader()), survey.reports().get(row.leader())) == NodeState.SILENT;
+                    && stateOf(
+                                    survey.topology().node(row.leader()),
+                                    survey.reports().get(row.leader()))
+                            == NodeState.SILENT;
             return "leader " + row.leader()
-                    + (runs ? " doesn't answer, though the controller has it running" : " is gone, and no other has been elected");
+                    + (runs
+                            ? " doesn't answer, though the controller has it running"
+                            : " is gone, and no other has been elected");
         }
         List<Integer> full = inSync.stream().filter(survey::isFull).toList();
         if (leaderAtWork && !full.isEmpty() && inSync.size() - full.size() < JournalRow.MIN_COPIES) {

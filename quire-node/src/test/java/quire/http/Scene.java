@@ -140,7 +140,8 @@ final class Scene {
                         false,
                         0,
                         was.reaches(),
-                        true, null));
+                        true,
+                        null));
         return this;
     }
 

@@ -1,12 +1,8 @@
 package quire.system.operations;
 
-import org.junit.jupiter.api.condition.OS;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,14 +12,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import quire.http.Access;
 import quire.http.ApiClient;
@@ -210,7 +210,8 @@ class TopicCommandsTest {
         assumeTrue(Processes.isInstalled("script") && OS.LINUX.isCurrentOs(), "needs util-linux's script");
         String command = String.join(
                 "' '", Distribution.command(List.of("consume", "acme.escapes", "-e", "-b", CLUSTER.bootstrap())));
-        assertThat(Processes.run("script", "-qec", "'" + command + "' < /dev/null", "/dev/null").checked())
+        assertThat(Processes.run("script", "-qec", "'" + command + "' < /dev/null", "/dev/null")
+                        .checked())
                 .contains("title")
                 .doesNotContain("\u001b");
     }

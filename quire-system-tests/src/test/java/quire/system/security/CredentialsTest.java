@@ -223,7 +223,10 @@ class CredentialsTest {
                 Files.move(dir.resolve("node.key"), each.security.resolve("public.key"));
                 each.start(++id, HOST, LoneNode.controllers(node.port));
             }
-            Await.until("all three run", PATIENCE, () -> node.get("/api/cluster", "operator.ada").contains("\"health\":\"HEALTHY\",\"problems\""));
+            Await.until(
+                    "all three run",
+                    PATIENCE,
+                    () -> node.get("/api/cluster", "operator.ada").contains("\"health\":\"HEALTHY\",\"problems\""));
 
             Await.until(
                     "every node lists its groups",

@@ -1,12 +1,5 @@
 package quire.system.security;
 
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,8 +17,15 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -79,18 +79,30 @@ class HostileNamesTest {
         ClientLogin carol = cluster.createTenant("carol");
         try (Admin admin = Admin.create(cluster.settings(carol));
                 Socket socket = logIn(carol)) {
-            admin.createTopics(List.of(new NewTopic("carol.t", 1, (short) 3))).all().get();
+            admin.createTopics(List.of(new NewTopic("carol.t", 1, (short) 3)))
+                    .all()
+                    .get();
             byte topic = ConfigResource.Type.TOPIC.id();
             var create = new CreateTopicsRequestData().setValidateOnly(true);
-            create.topics().add(new CreatableTopic().setName("carol.dry").setNumPartitions(1).setReplicationFactor((short) 3));
+            create.topics()
+                    .add(new CreatableTopic()
+                            .setName("carol.dry")
+                            .setNumPartitions(1)
+                            .setReplicationFactor((short) 3));
             var grow = new CreatePartitionsRequestData().setValidateOnly(true);
             grow.topics().add(new CreatePartitionsTopic().setName("carol.t").setCount(2));
             var replace = new AlterConfigsRequestData().setValidateOnly(true);
-            replace.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceType(topic).setResourceName("carol.t"));
+            replace.resources()
+                    .add(new AlterConfigsRequestData.AlterConfigsResource()
+                            .setResourceType(topic)
+                            .setResourceName("carol.t"));
             var alter = new IncrementalAlterConfigsRequestData().setValidateOnly(true);
-            alter.resources().add(new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceType(topic).setResourceName("carol.t"));
+            alter.resources()
+                    .add(new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                            .setResourceType(topic)
+                            .setResourceName("carol.t"));
             for (ApiMessage request : List.of(create, grow, replace, alter)) {
-                call(socket, request, 1, "");
+                call(socket, request, request.highestSupportedVersion(), "");
             }
         }
         assertThat(cluster.logs())
