@@ -58,6 +58,24 @@ class FetchTest {
     }
 
     @Test
+    void aFetchThatMayNotWaitForMessagesStillWaitsForMemoryToReadThem() {
+        write(producer, ORDERS, 0, batch("paid"));
+        node.broker.readsFromDisk = true;
+        node.broker.diskTurn = new CompletableFuture<>();
+        var crowd = Stream.generate(() -> new RawClient(node.port)).limit(8).toList();
+        crowd.forEach(RawClient::ping);
+
+        crowd.forEach(each -> each.send(fetch(topic, 0).setMaxWaitMs(0)));
+        consumer.ping();
+        node.broker.diskTurn.complete(true);
+
+        for (RawClient each : crowd) {
+            assertThat(values(each.receive(FetchResponseData.class))).containsExactly("paid");
+            each.close();
+        }
+    }
+
+    @Test
     void aFetchWaitsItsTimeForNothing() {
         long began = System.nanoTime();
 

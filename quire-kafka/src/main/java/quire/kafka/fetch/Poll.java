@@ -64,6 +64,8 @@ final class Poll implements Runnable {
     private boolean hurried;
     /** Waiting any longer would be wrong. */
     private boolean due;
+    /** It may not wait for new messages, but does for memory to read those that there are. */
+    private final boolean immediate;
 
     /** @param keepCursors false if the node can't spare the memory to keep them after this request */
     Poll(
@@ -82,7 +84,7 @@ final class Poll implements Runnable {
         loop = exchange.loop();
         minBytes = request.minBytes();
         maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
-        due = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
+        immediate = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
         maxBytes = request.maxBytes();
         this.full = full;
     }
@@ -137,7 +139,7 @@ final class Poll implements Runnable {
         become(State.LOOKING);
         if (draft != null || full || session.hasQueued()) {
             lookAtCursors(draft());
-        } else if (due || minBytes <= 0) {
+        } else if (due || immediate || minBytes <= 0) {
             end();
             session.emptyReply.send(exchange, sessionId);
         } else {
@@ -166,7 +168,7 @@ final class Poll implements Runnable {
             await(harvest.readFromDisk(), loop::executeBulk, this::acceptReads);
         } else if (harvest.isStarved() && !due) {
             waitForMemory();
-        } else if (due || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
+        } else if (due || immediate || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
             confirmAndAnswer(draft);
         } else {
             if (draft.hasEarlyCursors() && earlyDeadline == null) {
