@@ -301,3 +301,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [sigterm-during-the-start](sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [a-blank-node-answers-for-any-cluster](a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's
 - [an-abandoned-request-takes-effect-late](an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name
+- [a-leap-of-the-monotonic-clock](a-leap-of-the-monotonic-clock.md): it expired young messages
+- [an-empty-fetch-in-a-crowd](an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either

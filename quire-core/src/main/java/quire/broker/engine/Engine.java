@@ -107,6 +107,7 @@ public final class Engine implements Broker {
     private final AdminCalls admin;
     private final ProducerIds producerIds;
     private final PauseWatch pauses;
+    private final SteadyClock clock;
     private final HeartbeatResponder heartbeat;
     private final RegistrationNotices notices;
     private final ControllerMessageHandler controller;
@@ -172,9 +173,11 @@ public final class Engine implements Broker {
                 () -> servingState() == ServingState.ADRIFT || servingState() == ServingState.ISOLATED,
                 led,
                 listeners);
+        clock = new SteadyClock(host::elapsedNanos);
         var assembler = new JournalAssembler(
                 config,
                 host,
+                clock,
                 store,
                 cluster,
                 messenger,
@@ -329,6 +332,7 @@ public final class Engine implements Broker {
 
     /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
     public void tick() {
+        clock.tick();
         pauses.tick();
         contact.tick();
         suspects.tick();

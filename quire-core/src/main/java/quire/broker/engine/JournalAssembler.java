@@ -35,6 +35,7 @@ import quire.storage.Store;
 final class JournalAssembler {
     private final EngineConfig config;
     private final Host host;
+    private final SteadyClock clock;
     private final Store store;
     private final ClusterState cluster;
     private final NodeMessenger messenger;
@@ -51,6 +52,7 @@ final class JournalAssembler {
     JournalAssembler(
             EngineConfig config,
             Host host,
+            SteadyClock clock,
             Store store,
             ClusterState cluster,
             NodeMessenger messenger,
@@ -64,6 +66,7 @@ final class JournalAssembler {
             LongConsumer onMoved) {
         this.config = config;
         this.host = host;
+        this.clock = clock;
         this.store = store;
         this.cluster = cluster;
         this.messenger = messenger;
@@ -80,8 +83,8 @@ final class JournalAssembler {
 
     HostedJournal create(JournalRow row) {
         Replica replica = store.replica(row.id());
-        var journal = new LocalJournal(
-                config.self(), row, replica, store.finishedRun(), cluster::topology, host::elapsedNanos);
+        var journal =
+                new LocalJournal(config.self(), row, replica, store.finishedRun(), cluster::topology, clock::nanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
         var kept = new KeptCopies(replica, host.maintenance(), host.engine());
         var salvage = new Salvage(store, cluster.catalog());

@@ -1,0 +1,12 @@
+# A leap of a leader's monotonic clock expired young messages
+
+**How it showed.** Found by a tester of the core, who moved one node's monotonic clock on by eight days. Within 5 s, the partitions that it led had lost messages that were seconds old.
+
+**Cause.** [A journal's time](journal-time.md) ignores the wall clock, but believed the monotonic one, which a faulty hypervisor can make leap. The simulator's clocks never leapt.
+
+**Fix.** Journals get their time from `SteadyClock`, which counts at most a minute between two ticks of the engine. A node ticks ten times a second even when idle, so no honest step is lost.
+
+**Cost.** If a node is paused for over a minute and then leads without having heard another leader, messages are kept longer by the rest of the pause. A leap can still take a message up to a minute early,
+and a clock that runs fast all the time is still believed.
+
+**Test.** `ClockLeapTest`.

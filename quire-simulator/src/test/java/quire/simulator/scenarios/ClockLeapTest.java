@@ -1,0 +1,33 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A node's monotonic clock leaps further than the topic's retention. */
+class ClockLeapTest extends OneJournalStory {
+    @Test
+    void aLeadersExpiresNoYoungMessage() {
+        orders.produce("paid").awaitAcknowledged();
+
+        a.leapClock(ofDays(8));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void norDoesThatOfAFollowerWhichThenLeads() {
+        orders.produce("paid").awaitAcknowledged();
+        cluster.runFor(ofSeconds(5));
+
+        b.leapClock(ofDays(8));
+        c.leapClock(ofDays(8));
+        a.kill();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+}
