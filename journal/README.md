@@ -303,3 +303,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [an-abandoned-request-takes-effect-late](an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name
 - [a-leap-of-the-monotonic-clock](a-leap-of-the-monotonic-clock.md): it expired young messages
 - [an-empty-fetch-in-a-crowd](an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either
+- [an-upgrade-during-a-rebalance](an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor

@@ -12,6 +12,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import quire.kafka.Caller;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.MemberBytes;
@@ -43,6 +44,7 @@ final class ClassicMembers {
             // The library refuses these unread.
             return;
         }
+        boolean maySync = !group.isInState(ClassicGroupState.STABLE) || !group.hasReceivedSyncFromAllMembers();
         var subscriptions = new MemberBytes();
         var assignments = new MemberBytes();
         for (ClassicGroupMember member : group.allMembers()) {
@@ -52,9 +54,13 @@ final class ClassicMembers {
                         .forEach(assigned -> checkTopic(assigned.topic()));
             }
             var chosen = member.supportedProtocols().find(group.protocolName().orElse(""));
-            if (chosen != null) {
-                checkSubscription(subscriptions, chosen, Errors.GROUP_ID_NOT_FOUND);
+            // The library can't convert a member that lacks the chosen protocol, and would afterwards refuse a SyncGroup
+            // that names another than the member's first. Clients retry neither error.
+            if (chosen == null || (maySync && chosen != member.supportedProtocols().iterator().next())) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+                        "The group's classic members are choosing an assignor.");
             }
+            checkSubscription(subscriptions, chosen, Errors.GROUP_ID_NOT_FOUND);
         }
     }
 

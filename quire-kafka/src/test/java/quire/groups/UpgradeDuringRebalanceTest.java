@@ -1,0 +1,93 @@
+package quire.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.groups.GroupsFixture.GROUP;
+import static quire.groups.GroupsFixture.TOPIC;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A member of the consumer protocol joins a classic group whose members have yet to agree on an assignor. */
+class UpgradeDuringRebalanceTest {
+    private final GroupsFixture groups = GroupsFixture.inUse();
+    private final GroupRequests requests = new GroupRequests(groups);
+
+    @AfterEach
+    void close() {
+        groups.close();
+    }
+
+    @Test
+    void itIsAskedToRetryUntilTheyHaveChangedIt() {
+        String first = newMemberId(GROUP);
+        assertThat(join(GROUP, first, "range", "roundrobin").join().protocolName()).isEqualTo("range");
+        var waiting = join(GROUP, newMemberId(GROUP), "roundrobin");
+
+        assertThat(upgrade(GROUP)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        assertThat(join(GROUP, first, "range", "roundrobin").join().errorCode()).isZero();
+        for (String member : List.of(first, waiting.join().memberId())) {
+            assertThat(upgrade(GROUP)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            assertThat(sync(member, waiting.join())).isEqualTo(Errors.NONE);
+        }
+        assertThat(upgrade(GROUP)).isEqualTo(Errors.NONE);
+    }
+
+    /** A first rebalance lasts only until the library's next timer, so this tries several. */
+    @Test
+    void orHaveChosenTheirFirst() {
+        requests.awaitAllShards();
+        for (int i = 0; i < 20; i++) {
+            String group = GROUP + i;
+            var waiting = join(group, newMemberId(group), "range");
+
+            assertThat(upgrade(group)).isIn(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NONE);
+
+            waiting.join();
+            assertThat(upgrade(group)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    private Errors upgrade(String group) {
+        return requests.heartbeat(GroupRequests.joining(group, "modern").setSubscribedTopicNames(List.of(TOPIC)));
+    }
+
+    private Errors sync(String memberId, JoinGroupResponseData joined) {
+        var request = new SyncGroupRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(memberId)
+                .setGenerationId(joined.generationId())
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+                .setProtocolName(joined.protocolName());
+        return Errors.forCode(groups.<SyncGroupResponseData>ask(request, 5).errorCode());
+    }
+
+    private String newMemberId(String group) {
+        return join(group, "", "range", "roundrobin").join().memberId();
+    }
+
+    private CompletableFuture<JoinGroupResponseData> join(String group, String memberId, String... assignors) {
+        byte[] subscription = Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC))));
+        var protocols = new JoinGroupRequestProtocolCollection();
+        for (String assignor : assignors) {
+            protocols.add(new JoinGroupRequestProtocol().setName(assignor).setMetadata(subscription));
+        }
+        JoinGroupRequestData request = GroupRequests.joinOf(group, subscription)
+                .setMemberId(memberId)
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+                .setProtocols(protocols);
+        return groups.send(request, 5);
+    }
+}
