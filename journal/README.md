@@ -304,3 +304,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-leap-of-the-monotonic-clock](a-leap-of-the-monotonic-clock.md): it expired young messages
 - [an-empty-fetch-in-a-crowd](an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either
 - [an-upgrade-during-a-rebalance](an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
+- [reconnecting-escapes-a-rate](reconnecting-escapes-a-rate.md): the first request of a connection that isn't a tenant's never waited for a debt
+- [a-lower-rate-makes-a-debt](a-lower-rate-makes-a-debt.md): traffic within the old quota was paid off at the new one

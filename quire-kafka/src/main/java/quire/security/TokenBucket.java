@@ -7,6 +7,7 @@ package quire.security;
 public final class TokenBucket {
     private double spent;
     private long asOfNanos;
+    private long lastPerSecond;
 
     public TokenBucket(long nowNanos) {
         asOfNanos = nowNanos;
@@ -24,6 +25,11 @@ public final class TokenBucket {
     }
 
     private void drain(long perSecond, long nowNanos) {
+        if (perSecond < lastPerSecond) {
+            // What was spent under the higher rate takes no longer to pay than it would have.
+            spent *= (double) perSecond / lastPerSecond;
+        }
+        lastPerSecond = perSecond;
         if (nowNanos - asOfNanos > 0) {
             spent = Math.max(0, spent - (nowNanos - asOfNanos) / 1e9 * perSecond);
             asOfNanos = nowNanos;

@@ -187,4 +187,83 @@ class QuotaTest {
             assertThat(write(client, "acme.orders").throttleTimeMs()).isGreaterThan(900_000);
         }
     }
+
+    @Test
+    void aWriterThatIsNoTenantDoesNotEscapeTheDebtByReconnecting() throws IOException {
+        try (TestServer open = new TestServer();
+                RawClient first = new RawClient(open.port);
+                RawClient second = new RawClient(open.port)) {
+            Topic topic = open.broker.createTopic("acme.orders", 1);
+            open.broker.createTopic("other.orders", 1);
+            limit(open, "acme", Map.of(Quota.BYTES_IN, 100L));
+            write(first, "acme.orders");
+
+            try (RawClient impatient = new RawClient(open.port)) {
+                Requests.send(impatient, "acme.orders", 0, Requests.batch("given up"));
+                assertThat(impatient.staysSilentFor(300)).isTrue();
+            }
+            TestServer.await("it has left", () -> open.stats().connections() == 2);
+            assertThat(write(second, "other.orders").throttleTimeMs()).isZero();
+            Requests.send(second, "acme.orders", 0, Requests.batch("waits"));
+            Requests.send(second, "acme.orders", 0, Requests.batch("follows"));
+
+            limit(open, "acme", Map.of());
+            assertThat(Requests.outcome(second)).isEqualTo(Errors.NONE);
+            assertThat(Requests.outcome(second)).isEqualTo(Errors.NONE);
+            assertThat(Requests.values(second.call(Requests.fetch(topic, 1), FetchResponseData.class)))
+                    .containsExactly("waits", "follows");
+        }
+    }
+
+    @Test
+    void norDoesAReader() throws IOException {
+        try (TestServer open = new TestServer();
+                RawClient first = new RawClient(open.port);
+                RawClient second = new RawClient(open.port);
+                RawClient third = new RawClient(open.port)) {
+            Topic topic = open.broker.createTopic("acme.orders", 1);
+            limit(open, "acme", Map.of(Quota.BYTES_OUT, 100L));
+            write(first, "acme.orders");
+            first.call(Requests.fetch(topic, 0), FetchResponseData.class);
+
+            second.send(Requests.fetch(topic, 0));
+            third.send(Requests.fetch(topic, 0));
+            assertThat(third.staysSilentFor(300)).isTrue();
+
+            limit(open, "acme", Map.of());
+            assertThat(Requests.values(second.receive(FetchResponseData.class))).hasSize(1);
+        }
+    }
+
+    @Test
+    void aReaderOfTwoTenantsWaitsForTheLongerDebt() {
+        try (TestServer open = new TestServer();
+                RawClient client = new RawClient(open.port)) {
+            var request = Requests.fetch(open.broker.createTopic("ample.orders", 1), 0);
+            var scant = Requests.fetch(open.broker.createTopic("scant.orders", 1), 0);
+            request.setTopics(List.of(request.topics().getFirst(), scant.topics().getFirst()));
+            limit(open, "ample", Map.of(Quota.BYTES_OUT, 10_000L));
+            limit(open, "scant", Map.of(Quota.BYTES_OUT, 100L));
+            write(client, "ample.orders");
+            write(client, "scant.orders");
+
+            assertThat(client.call(request, FetchResponseData.class).throttleTimeMs())
+                    .isGreaterThan(900_000);
+        }
+    }
+
+    @Test
+    void loweringARateMakesNoDebtOfWhatWasWithinTheOldOne() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_IN, 200_000L));
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isZero();
+
+        node.setQuotas("acme", Map.of(Quota.BYTES_IN, 1000L));
+
+        assertThat(Requests.write(acme, "acme.orders", 0, Requests.batch("hi"))).isEqualTo(Errors.NONE);
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isBetween(90_000, 110_000);
+    }
+
+    private static void limit(TestServer open, String tenant, Map<Quota, Long> quotas) {
+        open.broker.change(new Change.PutTenant(new Tenant(tenant, List.of(), quotas)));
+    }
 }

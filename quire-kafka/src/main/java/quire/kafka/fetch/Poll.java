@@ -34,7 +34,7 @@ final class Poll implements Runnable {
         PARKED,
         /** Will look again later in this turn, when all the news of one commit has come. */
         WOKEN,
-        /** Waiting for the disk, a sync or a confirmation. Each takes a bounded time, so the deadline waits too. */
+        /** Waiting for a debt to be paid, the disk, a sync or a confirmation. Each takes a bounded time, so the deadline waits too. */
         BUSY,
         ENDED
     }
@@ -89,8 +89,19 @@ final class Poll implements Runnable {
         this.full = full;
     }
 
-    void start() {
-        look();
+    void start(boolean isInDebt) {
+        if (!isInDebt) {
+            look();
+            return;
+        }
+        become(State.BUSY);
+        exchange.afterDebt(() -> {
+            if (state == State.BUSY && !exchange.isAbandoned()) {
+                look();
+            } else if (state == State.BUSY) {
+                abandon();
+            }
+        });
     }
 
     void wake() {

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
+import quire.kafka.quota.ConnectionAllowance;
 
 /**
  * The partitions that one connection fetches (KIP-227).
@@ -89,11 +91,21 @@ final class Session implements Endpoint {
             startAnywhereIfDue();
         }
         poll = new Poll(this, exchange, request, id, full, affordable);
-        poll.start();
+        poll.start(takesOnDebt(exchange.allowance(), request));
         if (expectsNewPartition) {
             expectsNewPartition = false;
             hurry();
         }
+    }
+
+    private boolean takesOnDebt(ConnectionAllowance payer, FetchRequestData request) {
+        boolean any = false;
+        if (payer.followsTopics()) {
+            for (var topic : request.topics()) {
+                any |= payer.takeOnDebt(ApiKeys.FETCH, directory.topic(topic.topic(), topic.topicId()));
+            }
+        }
+        return any;
     }
 
     private static int checkAndCountPartitions(FetchRequestData request) {

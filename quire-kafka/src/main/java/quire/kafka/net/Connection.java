@@ -40,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int LEAST_BYTES_PER_SECOND = 4096;
 
     /** A quota may be raised while its debt is being paid. */
-    private static final int RECHECK_QUOTA_MILLIS = 1000;
+    static final int RECHECK_QUOTA_MILLIS = 1000;
 
     private static final int RECHECK_REPLIES_MILLIS = 50;
 

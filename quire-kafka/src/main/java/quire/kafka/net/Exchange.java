@@ -244,6 +244,17 @@ public final class Exchange {
         connection.hold(false);
     }
 
+    /** Runs the task on the loop, once the debt that holds up such requests is paid or the client has gone. */
+    public void afterDebt(Runnable task) {
+        int waitMillis = allowance().waitMillis(header.apiKey());
+        if (waitMillis == 0 || isAbandoned()) {
+            task.run();
+        } else {
+            loop().alarms()
+                    .set(new Alarms.Alarm(() -> afterDebt(task)), Math.min(waitMillis, Connection.RECHECK_QUOTA_MILLIS));
+        }
+    }
+
     /** Closes the connection once the replies that are ready have been sent. Any thread may call this. */
     public void dismissClient() {
         loop().execute(connection::dismiss);

@@ -26,7 +26,7 @@ import quire.model.Topic;
 /**
  * One Produce request: validate, locate, append, answer.
  *
- * <p>Usually the first three happen at once on the loop. But a request that is huge or inflates far is checked on another thread, one
+ * <p>Usually the first three happen at once on the loop. But a request that is huge or inflates far is checked on another thread, one that finds its tenant in debt waits for that, one
  * whose leader is a suspect waits for the controller's verdict, and one for an unknown topic waits for a catalog sync.
  * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
@@ -87,7 +87,7 @@ final class ProduceCall {
     void start() {
         writes.forEach(write -> write.noteArrival(resends));
         if (sentBytes <= SENT_ON_LOOP_BYTES && validate(INFLATION_ON_LOOP_BYTES, false)) {
-            locate();
+            awaitDebts();
             return;
         }
         holdOthersBack();
@@ -97,7 +97,7 @@ final class ProduceCall {
                 exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
             } else {
                 validate(Inflation.MAX_BYTES, true);
-                exchange.loop().execute(this::locate);
+                exchange.loop().execute(this::awaitDebts);
             }
         });
     }
@@ -125,6 +125,29 @@ final class ProduceCall {
             }
         }
         return true;
+    }
+
+    /** It waits rather than be refused, since the requests behind it would overtake its retry. */
+    private void awaitDebts() {
+        boolean mustWait = false;
+        if (exchange.allowance().followsTopics()) {
+            for (var topic : response.responses()) {
+                mustWait |= exchange.allowance()
+                        .takeOnDebt(ApiKeys.PRODUCE, directory.topic(topic.name(), topic.topicId()));
+            }
+        }
+        if (!mustWait) {
+            locate();
+            return;
+        }
+        holdOthersBack();
+        exchange.afterDebt(() -> {
+            if (exchange.isAbandoned()) {
+                exchange.giveUp("it left while its tenant was over its quota");
+            } else {
+                locate();
+            }
+        });
     }
 
     /** A client may have heard from a quicker node that this one has replaced a dead leader. */

@@ -85,7 +85,8 @@ public final class Accounts {
         return account != null ? account : open(tenant);
     }
 
-    private @Nullable Account find(String tenant) {
+    @Nullable
+    Account find(String tenant) {
         Account account = byTenant.get(tenant);
         if (account != null && account.isSuperseded()) {
             byTenant.remove(tenant, account);

@@ -159,6 +159,28 @@ public final class ConnectionAllowance {
         return isMetered() ? accountOf(topic).waitMillis(Quota.BYTES_OUT) : 0;
     }
 
+    /** Whether only its requests can tell whose quotas they use, so that each topic must be given to {@link #takeOnDebt}. */
+    public boolean followsTopics() {
+        return own == null && isMetered();
+    }
+
+    /**
+     * For a topic that a Produce or Fetch request names. True if its tenant has a debt that the request has yet to wait
+     * for, because the connection is new or was last charged to another. {@link #waitMillis} tells of it from now on.
+     */
+    public boolean takeOnDebt(ApiKeys key, @Nullable Topic topic) {
+        Account account = topic == null ? null : accounts.find(topic.tenant());
+        if (key == ApiKeys.PRODUCE && owesMore(account, writer, Quota.BYTES_IN)) {
+            writer = account;
+            return true;
+        }
+        if (key == ApiKeys.FETCH && owesMore(account, reader, Quota.BYTES_OUT)) {
+            reader = account;
+            return true;
+        }
+        return false;
+    }
+
     /** A debt for writing holds up only writes, and one for reading only reads, so heartbeats get through. */
     public int waitMillis(ApiKeys key) {
         int forBytes = key == ApiKeys.PRODUCE
@@ -186,7 +208,11 @@ public final class ConnectionAllowance {
     /** Returns the account to watch from now on. */
     private static Account charge(Account account, Quota rate, int bytes, @Nullable Account watched) {
         account.spend(rate, bytes);
-        return watched != null && watched != account && watched.waitMillis(rate) > 0 ? watched : account;
+        return watched != null && owesMore(watched, account, rate) ? watched : account;
+    }
+
+    private static boolean owesMore(@Nullable Account account, @Nullable Account other, Quota rate) {
+        return account != other && debt(account, rate) > debt(other, rate);
     }
 
     private static int debt(@Nullable Account account, Quota rate) {
