@@ -306,3 +306,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [an-upgrade-during-a-rebalance](an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
 - [reconnecting-escapes-a-rate](reconnecting-escapes-a-rate.md): the first request of a connection that isn't a tenant's never waited for a debt
 - [a-lower-rate-makes-a-debt](a-lower-rate-makes-a-debt.md): traffic within the old quota was paid off at the new one
+- [closes-stall-a-healthy-journal](closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away

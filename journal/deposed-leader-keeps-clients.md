@@ -17,6 +17,6 @@ deposed leader stops serving (`DeposedLeaderWatch`). Producers that had stalled 
 
 **Cost.** While the controllers have no quorum, an idle journal exchanges four messages a second. One that has lost an in-sync member then refuses
 reads too, where it used to serve those of a consumer that retried, and its clients' connections to its leader are closed at each refusal.
-librdkafka backs off after each close: with two of three controllers dead, one that used all partitions paused up to 7.5 s on the healthy ones (2 s before). Java's paused 1 s.
+librdkafka backs off after each close: with two of three controllers dead, one that used all partitions paused up to 7.5 s on the healthy ones (2 s before). Java's paused 1 s. The closes are [now paced](closes-stall-a-healthy-journal.md).
 An idempotent producer's connection is [spared for its first 4 s](delivered-but-never-stored.md). One that also writes to a journal which the node still serves so takes up to 4 s
 for each try at another node. We didn't measure how many it needs.

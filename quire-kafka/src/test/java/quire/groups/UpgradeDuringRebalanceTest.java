@@ -32,7 +32,8 @@ class UpgradeDuringRebalanceTest {
     @Test
     void itIsAskedToRetryUntilTheyHaveChangedIt() {
         String first = newMemberId(GROUP);
-        assertThat(join(GROUP, first, "range", "roundrobin").join().protocolName()).isEqualTo("range");
+        assertThat(join(GROUP, first, "range", "roundrobin").join().protocolName())
+                .isEqualTo("range");
         var waiting = join(GROUP, newMemberId(GROUP), "roundrobin");
 
         assertThat(upgrade(GROUP)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);

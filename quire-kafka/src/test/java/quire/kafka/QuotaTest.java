@@ -241,7 +241,8 @@ class QuotaTest {
                 RawClient client = new RawClient(open.port)) {
             var request = Requests.fetch(open.broker.createTopic("ample.orders", 1), 0);
             var scant = Requests.fetch(open.broker.createTopic("scant.orders", 1), 0);
-            request.setTopics(List.of(request.topics().getFirst(), scant.topics().getFirst()));
+            request.setTopics(
+                    List.of(request.topics().getFirst(), scant.topics().getFirst()));
             limit(open, "ample", Map.of(Quota.BYTES_OUT, 10_000L));
             limit(open, "scant", Map.of(Quota.BYTES_OUT, 100L));
             write(client, "ample.orders");

@@ -6,6 +6,7 @@ import static quire.kafka.Requests.fetch;
 import static quire.kafka.Requests.firstError;
 import static quire.kafka.Requests.write;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -86,5 +87,61 @@ class StoodDownLeaderTest {
                         .partitions())
                 .extracting(MetadataResponsePartition::leaderId)
                 .containsExactly(JournalRow.NOBODY, InMemoryBroker.NODE);
+    }
+
+    @Test
+    void aClientThatComesBackKeepsItsConnectionForTheJournalThatIsStillServed() throws InterruptedException {
+        sendClientsAwayForTwoSeconds();
+
+        try (var producer = new RawClient(node.port);
+                var consumer = new RawClient(node.port);
+                var asker = new RawClient(node.port)) {
+            assertThat(write(producer, ORDERS, 0, batch("in doubt"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            assertThat(firstError(consumer.call(fetch(topic, 0, 0), FetchResponseData.class)))
+                    .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            for (int i = 0; i < 4; i++) {
+                asker.call(new MetadataRequestData(), MetadataResponseData.class);
+            }
+
+            for (RawClient each : List.of(producer, consumer, asker)) {
+                assertThat(write(each, ORDERS, 1, batch("confirmed"))).isEqualTo(Errors.NONE);
+            }
+            TestServer.await("it is sent away after all, since there may be a new leader", () -> {
+                try {
+                    write(producer, ORDERS, 1, batch("confirmed"));
+                    write(producer, ORDERS, 0, batch("in doubt"));
+                    return false;
+                } catch (UncheckedIOException _) {
+                    return true;
+                }
+            });
+        }
+    }
+
+    @Test
+    void butNotAtANodeThatServesNone() throws InterruptedException {
+        node.broker.cluster().topology().journals().forEach(row -> node.broker.depose(row.id()));
+        sendClientsAwayForTwoSeconds();
+
+        try (var producer = new RawClient(node.port)) {
+            write(producer, ORDERS, 0, batch("in doubt"));
+            assertThat(producer.isClosedByServer()).isTrue();
+        }
+    }
+
+    @Test
+    void norIfItReadsNoReplies() throws InterruptedException {
+        sendClientsAwayForTwoSeconds();
+
+        try (var producer = new RawClient(node.port)) {
+            producer.send(Requests.produce(ORDERS, 0, batch("in doubt")).setAcks((short) 0));
+            assertThat(producer.isClosedByServer()).isTrue();
+        }
+    }
+
+    private void sendClientsAwayForTwoSeconds() throws InterruptedException {
+        write(client, ORDERS, 0, batch("in doubt"));
+        assertThat(client.isClosedByServer()).isTrue();
+        Thread.sleep(2000);
     }
 }

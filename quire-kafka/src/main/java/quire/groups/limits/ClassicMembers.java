@@ -54,9 +54,12 @@ final class ClassicMembers {
                         .forEach(assigned -> checkTopic(assigned.topic()));
             }
             var chosen = member.supportedProtocols().find(group.protocolName().orElse(""));
-            // The library can't convert a member that lacks the chosen protocol, and would afterwards refuse a SyncGroup
+            // The library can't convert a member that lacks the chosen protocol, and would afterwards refuse a
+            // SyncGroup
             // that names another than the member's first. Clients retry neither error.
-            if (chosen == null || (maySync && chosen != member.supportedProtocols().iterator().next())) {
+            if (chosen == null
+                    || (maySync
+                            && chosen != member.supportedProtocols().iterator().next())) {
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
                         "The group's classic members are choosing an assignor.");
             }

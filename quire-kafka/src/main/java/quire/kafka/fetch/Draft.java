@@ -53,6 +53,10 @@ final class Draft {
                 && portions.stream().anyMatch(portion -> session.directory.hasStoodDownFrom(portion.cursor.partition));
     }
 
+    private boolean servesAny() {
+        return refusesAny ? portions.stream().anyMatch(portion -> !portion.isRefused()) : !portions.isEmpty();
+    }
+
     boolean hasDoubts() {
         return !doubtful.isEmpty();
     }
@@ -231,6 +235,9 @@ final class Draft {
     /** Words the reply, which takes the records over, and readies the cursors for the next fetch. */
     FetchResponseData finish(Exchange exchange, int sessionId) {
         putOffEarlyCursors();
+        if (servesAny()) {
+            exchange.noteServed();
+        }
         if (exchange.allowance().isMetered()) {
             chargeReads(exchange.allowance());
             exchange.allowance().chargeItems(full ? 0 : portions.size());

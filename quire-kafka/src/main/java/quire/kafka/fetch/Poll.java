@@ -274,7 +274,7 @@ final class Poll implements Runnable {
         end();
         exchange.reply(response);
         if (sendsAway) {
-            exchange.dismissClient();
+            exchange.sendClientAway();
         }
     }
 

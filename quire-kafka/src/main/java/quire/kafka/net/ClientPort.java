@@ -57,7 +57,10 @@ public final class ClientPort {
                 PacedIo.factory(config.loops().restNanos()));
         allocator = new PooledByteBufAllocator(
                 true, 0, config.loops().count(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
-        group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config)));
+        var dismissals = new Dismissals(
+                () -> broker.cluster().topology().journals().stream().anyMatch(row -> broker.led(row.id()) != null),
+                System.nanoTime());
+        group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, dismissals)));
     }
 
     public List<Loop> loops() {

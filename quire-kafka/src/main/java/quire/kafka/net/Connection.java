@@ -74,7 +74,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The version of its last ApiVersions request, if it has sent one. */
     volatile OptionalInt greeting = OptionalInt.empty();
 
+    /** Whether it has written to or read from a journal. */
+    boolean wasServed;
+
     private final SocketChannel channel;
+    private final long openedNanos = System.nanoTime();
 
     private final Inbox inbox;
     private final Intake intake;
@@ -351,6 +355,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     boolean isSpared() {
         return loop.seconds() < sparedUntilSeconds;
+    }
+
+    boolean mayBeSentAway() {
+        return loop.dismissals.mayDismiss(openedNanos, wasServed, System.nanoTime()) && !isSpared();
     }
 
     void hold(boolean hold) {

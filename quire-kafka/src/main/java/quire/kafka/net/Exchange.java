@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -251,7 +252,9 @@ public final class Exchange {
             task.run();
         } else {
             loop().alarms()
-                    .set(new Alarms.Alarm(() -> afterDebt(task)), Math.min(waitMillis, Connection.RECHECK_QUOTA_MILLIS));
+                    .set(
+                            new Alarms.Alarm(() -> afterDebt(task)),
+                            Math.min(waitMillis, Connection.RECHECK_QUOTA_MILLIS));
         }
     }
 
@@ -260,13 +263,30 @@ public final class Exchange {
         loop().execute(connection::dismiss);
     }
 
-    /** Dismisses a client so that it asks another node, unless it is {@link #spareConnection spared} for now. */
+    /**
+     * Dismisses a client so that it asks another node, unless it is {@link #spareConnection spared} for now, or has
+     * {@link Dismissals only just come back}.
+     */
     public void sendClientAway() {
+        dismissIf(connection::mayBeSentAway);
+    }
+
+    /** For a client that nothing else tells of a refusal. */
+    public void sendClientAwayUnlessSpared() {
+        dismissIf(() -> !connection.isSpared());
+    }
+
+    private void dismissIf(BooleanSupplier condition) {
         loop().execute(() -> {
-            if (!connection.isSpared()) {
+            if (condition.getAsBoolean()) {
                 var _ = connection.dismiss();
             }
         });
+    }
+
+    /** On the loop. The request has got to a journal that this node serves. */
+    public void noteServed() {
+        connection.wasServed = true;
     }
 
     /**

@@ -44,6 +44,7 @@ public final class Loop implements Executor {
     final Counters counters = new Counters();
     final Shares shares;
     final KafkaConfig config;
+    final Dismissals dismissals;
 
     private final EventLoop eventLoop;
     private final ByteBufAllocator allocator;
@@ -57,10 +58,11 @@ public final class Loop implements Executor {
     private boolean inTurn;
     private volatile long seconds;
 
-    Loop(EventLoop eventLoop, ByteBufAllocator allocator, KafkaConfig config) {
+    Loop(EventLoop eventLoop, ByteBufAllocator allocator, KafkaConfig config, Dismissals dismissals) {
         this.eventLoop = eventLoop;
         this.allocator = allocator;
         this.config = config;
+        this.dismissals = dismissals;
         shares = new Shares(config.limits().memoryBytes() / config.loops().count(), this, this::executeBulk);
         alarms = new Alarms(eventLoop, this::executeBulk);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);

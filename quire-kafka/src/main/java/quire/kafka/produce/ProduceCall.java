@@ -217,6 +217,7 @@ final class ProduceCall {
             // Like the old leader's refusal, and unlike most, this one doesn't use up any of librdkafka's retries.
             write.refuse(Errors.LEADER_NOT_AVAILABLE, null);
         } else {
+            exchange.noteServed();
             exchange.allowance().chargeWrite(topic, batch.length);
             if (wantsReply && Batches.producerId(batch) >= 0) {
                 exchange.spareConnection();
@@ -309,8 +310,10 @@ final class ProduceCall {
         } else {
             exchange.finishWithoutReply();
         }
-        if (sendsAway) {
+        if (sendsAway && wantsReply) {
             exchange.sendClientAway();
+        } else if (sendsAway) {
+            exchange.sendClientAwayUnlessSpared();
         }
     }
 }
