@@ -279,6 +279,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-waiting-fetch-across-a-recreation](a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's
 - [final-refusals-from-stale-state](final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
 - [a-woken-node-describes-old-topics](a-woken-node-describes-old-topics.md): Metadata for a named topic gave the partition count from before a pause
+- [an-old-count-of-partitions](an-old-count-of-partitions.md): and did so with no fault, just after another node had confirmed the new one
 - [producer-ids-without-a-quorum](producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [batches-that-come-after-the-sweep](batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
 - [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty

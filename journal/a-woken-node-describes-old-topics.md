@@ -8,5 +8,4 @@ Pings don't show a pause, since they wait in the socket. So `PauseWatch` looks a
 tries a sync, and is answered whether or not that succeeds. It costs up to two seconds if the controller is silent just then.
 `StaleNodeTest.aWokenNodeCatchesUp…` and `StaleRefusalTest.aNodeKnowsThatItHasBeenPaused…` show it.
 
-With no fault, another node than the one that confirmed a change may lag by a commit's way there: 5 of 900 requests sent at once saw that. A shorter pause adds its own length. Only listings
-promise more. Syncing every request would end that, but a connection's writes wait behind its Metadata request, so each failure of a controller would hold up healthy journals' producers.
+With no fault, a node could still [lag by a commit's way there](an-old-count-of-partitions.md).

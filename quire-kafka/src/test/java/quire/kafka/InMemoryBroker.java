@@ -73,6 +73,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     final Set<Route> unfinishedMoves = ConcurrentHashMap.newKeySet();
     volatile long lastCreatorId;
     volatile boolean hasJustWoken;
+    /** Confirmed by another node, and still on its way here. */
+    volatile List<AdminCommand> learntAtSync = List.of();
+
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
     final AtomicLong cancelledReads = new AtomicLong();
@@ -400,6 +403,10 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     @Override
     public CompletableFuture<Boolean> sync() {
         syncsAsked.incrementAndGet();
+        if (!learntAtSync.isEmpty()) {
+            administer(learntAtSync, 1000).join();
+            learntAtSync = List.of();
+        }
         return synced.thenApplyAsync(answer -> answer, engine);
     }
 

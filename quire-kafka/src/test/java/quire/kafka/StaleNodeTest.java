@@ -94,6 +94,26 @@ class StaleNodeTest {
     }
 
     @Test
+    void soTheyAreIfTheControllerIsSilent() {
+        node.broker.synced = new CompletableFuture<>();
+
+        theLeadersOfNamedTopicsAreStillGiven();
+    }
+
+    @Test
+    void aNamedTopicHasThePartitionsThatAnotherNodeHasJustConfirmed() {
+        Topic old = requireNonNull(node.broker.cluster().catalog().topic(ORDERS));
+        node.broker.synced = CompletableFuture.completedFuture(true);
+        node.broker.learntAtSync = List.of(new AdminCommand.GrowTopic(old.number(), 4));
+        var request = new MetadataRequestData()
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(ORDERS)));
+
+        var topic = client.call(request, MetadataResponseData.class).topics().find(ORDERS);
+
+        assertThat(topic.partitions()).hasSize(4);
+    }
+
+    @Test
     void aWokenNodeCatchesUpBeforeItDescribesANamedTopicButAnswersIfItCannot() {
         var request = new MetadataRequestData()
                 .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(ORDERS)));

@@ -253,6 +253,11 @@ public final class Directory {
         return sync.request();
     }
 
+    /** The same, but it gives up sooner. For answers that are given either way. */
+    public CompletableFuture<Boolean> syncBriefly() {
+        return sync.requestBriefly();
+    }
+
     /** The same, but it waits out an election of the controllers. */
     public CompletableFuture<Boolean> syncPatiently() {
         return sync.requestPatiently();

@@ -15,6 +15,9 @@ final class SharedSync {
     /** Replies queue behind a request that waits, so it is better refused early and retried. */
     private static final long PATIENCE_MILLIS = 1000;
 
+    /** A connection's writes wait behind its Metadata request, and a client's failover behind the answer. */
+    private static final long BRIEF_MILLIS = 250;
+
     /** Long enough for the controllers to replace a lost leader. */
     private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
@@ -42,6 +45,10 @@ final class SharedSync {
             underWay = true;
         }
         return begin(new CompletableFuture<>());
+    }
+
+    CompletableFuture<Boolean> requestBriefly() {
+        return request().copy().completeOnTimeout(false, BRIEF_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** For a request whose refusal many clients would not retry. */

@@ -47,7 +47,7 @@ public final class MetadataApi implements Endpoint {
             var request = exchange.parse(new MetadataRequestData(), kept);
             boolean all = request.topics() == null
                     || (exchange.version() == 0 && request.topics().isEmpty());
-            return all ? describeAll(exchange) : describeOnceAwake(exchange, request);
+            return all ? describeAll(exchange) : describe(exchange, request);
         });
     }
 
@@ -63,29 +63,35 @@ public final class MetadataApi implements Endpoint {
                 exchange.context().background());
     }
 
-    /** If no controller answers, a woken node is as good as cut off, and says what it last knew. */
-    private CompletableFuture<MetadataResponseData> describeOnceAwake(Exchange exchange, MetadataRequestData request) {
-        return directory.broker().hasJustWoken()
-                ? directory
-                        .sync()
-                        .thenComposeAsync(
-                                _ -> describe(exchange, request),
-                                exchange.context().executor())
-                : describe(exchange, request);
-    }
-
     private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {
         List<MetadataRequestTopic> wanted = withoutRepeats(request.topics());
-        if (wanted.stream().allMatch(topic -> find(topic) != null)) {
-            // No sync is needed, so leaders can be learned without a controller. But a topic that goes meanwhile
-            // isn't known to be missing: its name may have been given to a new one.
-            var verdict = directory.verdictOnLeadersOf(() -> journalsOf(wanted));
-            return verdict == null
-                    ? reply(exchange, wanted, false)
-                    : verdict.thenComposeAsync(
-                            _ -> reply(exchange, wanted, false),
-                            exchange.context().executor());
+        if (!areKnown(wanted)) {
+            return describeForCertain(exchange, request, wanted);
         }
+        // A keyed producer goes by the count of partitions. But leaders must be learnt without a controller too, so a node
+        // that none answers says what it last knew.
+        CompletableFuture<Boolean> caughtUp =
+                directory.broker().hasJustWoken() ? directory.sync() : directory.syncBriefly();
+        return caughtUp.thenComposeAsync(
+                _ -> areKnown(wanted) ? describeKnown(exchange, wanted) : describeForCertain(exchange, request, wanted),
+                exchange.context().executor());
+    }
+
+    private boolean areKnown(List<MetadataRequestTopic> wanted) {
+        return wanted.stream().allMatch(topic -> find(topic) != null);
+    }
+
+    /** A topic that goes meanwhile isn't known to be missing: its name may have been given to a new one. */
+    private CompletableFuture<MetadataResponseData> describeKnown(Exchange exchange, List<MetadataRequestTopic> wanted) {
+        var verdict = directory.verdictOnLeadersOf(() -> journalsOf(wanted));
+        return verdict == null
+                ? reply(exchange, wanted, false)
+                : verdict.thenComposeAsync(
+                        _ -> reply(exchange, wanted, false), exchange.context().executor());
+    }
+
+    private CompletableFuture<MetadataResponseData> describeForCertain(
+            Exchange exchange, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
         return directory
                 .sync()
                 .thenComposeAsync(
