@@ -42,6 +42,9 @@ ever, repeat groups for ever, or go on naming dead nodes to clients and list not
 So no rule can do without timing. Any rule gives the same answer to the same request in the same state, and that client's request is the same as that of one that asks every node. A rule that ignores time
 must therefore refuse both for ever after a node's first return, or answer both.
 
+Nor can evidence from the connection take the minute's place. A client need ask only one node for the nodes, so most of its connections have been told nothing, and nothing ties them to the one that has: client ids are shared, and so are addresses.
+And one that has just been told of every node may still carry a request of a listing that began before. Such evidence could add refusals, but never show that an answer is safe. We didn't build it.
+
 The doubt is kept in memory, and a stand-in or old home that restarted within the minute forgot it, as a review of the fix found. For its first minute, a node now asks each other shard's lister whether that is in doubt, and shares its doubt, or doubts if it
 has no answer (`aStandInThatRestarts…`). That costs a question to each lister for each listing in that minute, and refuses only callers whom the lister refuses too.
 
