@@ -7,6 +7,6 @@
 **Fix.** Every such request shares a sync first, which writes nothing. A node has one out at a time, however many clients ask. `StaleNodeTest.aNamedTopicHasThePartitions…` shows it.
 
 **Cost.** One or two round trips to the controller, and from it to its quorum, for each Metadata request. The connection's writes wait behind it. So it waits 250 ms at most, and not at all once the node knows that it is adrift
-(`.soTheyAreIfTheControllerIsSilent`). A controller's failure adds that much to a request until it is noticed.
+(`.soTheyAreIfTheControllerIsSilent`). On three nodes that shared three cores, a request took 2.0 ms instead of 0.2 at the median. When the controller was frozen, requests took 250 ms for a second and a half.
 
 **Limit.** A node that neither the commit nor a controller's answer reaches in that time counts as cut off, and says what it last knew. Refusing instead would keep clients from healthy journals while the controllers have no quorum.

@@ -68,7 +68,8 @@ public final class MetadataApi implements Endpoint {
         if (!areKnown(wanted)) {
             return describeForCertain(exchange, request, wanted);
         }
-        // A keyed producer goes by the count of partitions. But leaders must be learnt without a controller too, so a node
+        // A keyed producer goes by the count of partitions. But leaders must be learnt without a controller too, so a
+        // node
         // that none answers says what it last knew.
         CompletableFuture<Boolean> caughtUp =
                 directory.broker().hasJustWoken() ? directory.sync() : directory.syncBriefly();
@@ -82,7 +83,8 @@ public final class MetadataApi implements Endpoint {
     }
 
     /** A topic that goes meanwhile isn't known to be missing: its name may have been given to a new one. */
-    private CompletableFuture<MetadataResponseData> describeKnown(Exchange exchange, List<MetadataRequestTopic> wanted) {
+    private CompletableFuture<MetadataResponseData> describeKnown(
+            Exchange exchange, List<MetadataRequestTopic> wanted) {
         var verdict = directory.verdictOnLeadersOf(() -> journalsOf(wanted));
         return verdict == null
                 ? reply(exchange, wanted, false)
