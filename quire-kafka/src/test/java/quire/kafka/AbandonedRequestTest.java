@@ -6,8 +6,10 @@ import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.produce;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -15,7 +17,10 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +32,13 @@ import quire.model.Topic;
 class AbandonedRequestTest {
     private static final String ORDERS = "shop.orders";
 
-    private final TestServer node = new TestServer();
+    private final AtomicInteger commits = new AtomicInteger();
+    private final TestServer node = new TestServer(
+            KafkaConfig.Limits.USUAL.memoryBytes(),
+            ApiHandler.of(ApiKeys.OFFSET_COMMIT, OffsetCommitRequestData.class, 1024, (_, _) -> {
+                commits.incrementAndGet();
+                return CompletableFuture.completedFuture(new OffsetCommitResponseData());
+            }));
     private final Topic orders = node.broker.createTopic(ORDERS, 1);
     private final RawClient client = new RawClient(node.port);
 
@@ -62,7 +73,7 @@ class AbandonedRequestTest {
     }
 
     @Test
-    @ExpectedToFail("If the network delivers the request late and holds back the hang-up, it looks like a new one")
+    @ExpectedToFail("If the network delivers the request late and loses the hang-up, it looks like a new one")
     void soDoesOneThatArrivesLateWithoutItsHangUp() {
         try (var first = new RawClient(node.port)) {
             byte[] heldUp = first.frame(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK), 2);
@@ -74,6 +85,38 @@ class AbandonedRequestTest {
         }
 
         assertThat(startOffset()).isZero();
+    }
+
+    /** After a cut, TCP resends the request alone, and the hang-up only once the request has been acknowledged. */
+    @Test
+    void aCommitAfterASilenceWaitsForAHangUpThatFollowsIt() throws InterruptedException {
+        try (var first = new RawClient(node.port)) {
+            first.ping();
+            Thread.sleep(1100);
+            hangUpOnceMoreIsReadThan(node.stats().bytesIn(), first);
+
+            first.send(new OffsetCommitRequestData());
+
+            assertThat(first.isClosedByServer()).isTrue();
+        }
+        client.call(new OffsetCommitRequestData(), OffsetCommitResponseData.class);
+
+        assertThat(commits).hasValue(1);
+    }
+
+    /** On the node's own loop, so that it comes within the wait however slow this machine is. */
+    private void hangUpOnceMoreIsReadThan(long bytes, RawClient leaver) {
+        node.server.loops().getFirst().execute(() -> {
+            if (node.stats().bytesIn() == bytes) {
+                hangUpOnceMoreIsReadThan(bytes, leaver);
+                return;
+            }
+            try {
+                leaver.hangUp();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** The node finds the request and the hang-up together, as it does after a pause. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.pacing.LateBytes;
 import quire.pacing.SocketPresence;
 
 /** One connection, which carries one request. They are too few for keeping connections to be worth its rules. */
@@ -32,6 +33,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final NodeView node;
     private final Routes routes;
     private final Doorkeeper doorkeeper;
+    private final LateBytes lateBytes = new LateBytes(System.nanoTime());
 
     Exchange(NodeView node, Routes routes, Doorkeeper doorkeeper) {
         this.node = node;
@@ -48,6 +50,19 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        long now = System.nanoTime();
+        lateBytes.arrived(now);
+        int waitMillis = request.method().equals(HttpMethod.POST) ? lateBytes.millisInDoubt(now) : 0;
+        if (waitMillis == 0) {
+            serve(context, request);
+            return;
+        }
+        // On the heap, so that nothing has to be released if the loop stops meanwhile.
+        FullHttpRequest kept = request.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(request.content())));
+        var _ = context.executor().schedule(() -> serve(context, kept), waitMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void serve(ChannelHandlerContext context, FullHttpRequest request) {
         boolean wantsBody = !request.method().equals(HttpMethod.HEAD);
         CompletableFuture<Response> answer;
         try {

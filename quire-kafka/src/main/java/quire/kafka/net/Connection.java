@@ -17,6 +17,7 @@ import quire.kafka.net.share.LoopTime;
 import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Presence;
+import quire.pacing.LateBytes;
 import quire.pacing.SocketPresence;
 
 /**
@@ -85,6 +86,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Outbox outbox;
     private final Alarms.Alarm throttleAlarm = new Alarms.Alarm(this::attendSoon);
     private final TinyRecordGate gate = new TinyRecordGate(this);
+    private final LateBytes lateBytes = new LateBytes(System.nanoTime());
     private final Runnable attend = this::attend;
     /** Whose {@link #share} it is. A login changes it. */
     private Caller caller;
@@ -140,6 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             bytes.release();
             return;
         }
+        lateBytes.arrived(System.nanoTime());
         if (inbox.size() == 0) {
             waitingSinceSeconds = loop.seconds();
         } else if (!intake.holdsOverdraftThatOthersAwait()) {
@@ -286,7 +289,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
             outbox.moveTo(share.replies());
         }
         waitingSinceSeconds = loop.seconds();
-        return !held && !awaitsAnotherApi(lane) && !lane.isFull() && !outbox.isBacklogged() && !throttle(lane);
+        return !held
+                && !awaitsAnotherApi(lane)
+                && !lane.isFull()
+                && !outbox.isBacklogged()
+                && !throttle(lane)
+                && !awaitsHangUp(lane);
+    }
+
+    private boolean awaitsHangUp(Lane lane) {
+        int waitMillis = lane.route.doesHarmLate() ? lateBytes.millisInDoubt(System.nanoTime()) : 0;
+        if (waitMillis > 0) {
+            loop.alarms().set(throttleAlarm, waitMillis);
+        }
+        return waitMillis > 0;
     }
 
     /** A long poll is cut short, so that a client which uses one connection for everything doesn't wait it out. */

@@ -34,6 +34,19 @@ public record Route(
             ApiKeys.OFFSET_FETCH,
             ApiKeys.FIND_COORDINATOR);
 
+    /** A late copy of one of these would undo what its client has done since. A join would fence a static member. */
+    private static final Set<ApiKeys> HARMFUL_LATE = EnumSet.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.OFFSET_COMMIT,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.JOIN_GROUP);
+
     /** Enough for 150,000 of the longest names, if the heap can bear it. */
     private static final int MAX_SURVEY_BYTES =
             (int) Math.min(Runtime.getRuntime().maxMemory() / 24, 40 << 20);
@@ -63,6 +76,10 @@ public record Route(
 
     Route withFramesUpTo(int bytes) {
         return new Route(key, minVersion, maxVersion, bytes, maxUnanswered, endpoints);
+    }
+
+    boolean doesHarmLate() {
+        return HARMFUL_LATE.contains(key);
     }
 
     boolean serves(short version) {
