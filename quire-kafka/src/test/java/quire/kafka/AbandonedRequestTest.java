@@ -7,6 +7,7 @@ import static quire.kafka.Requests.produce;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -102,6 +103,26 @@ class AbandonedRequestTest {
         client.call(new OffsetCommitRequestData(), OffsetCommitResponseData.class);
 
         assertThat(commits).hasValue(1);
+    }
+
+    @Test
+    void aPurgeAfterASilenceIsNotMadeIfItsHangUpCouldBeStuckBehindWrites() throws InterruptedException {
+        write("newer");
+        try (var first = new RawClient(node.port)) {
+            first.ping();
+            byte[] purge = first.frame(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK), 2);
+            byte[] writes = first.frame(produce(ORDERS, 0, batch("x".repeat(20_000))), PRODUCE_BY_NAME);
+            Thread.sleep(1100);
+
+            first.write(ByteBuffer.allocate(purge.length + writes.length)
+                    .put(purge)
+                    .put(writes)
+                    .array());
+
+            assertThat(first.isClosedByServer()).isTrue();
+        }
+
+        assertThat(startOffset()).isZero();
     }
 
     /** On the node's own loop, so that it comes within the wait however slow this machine is. */

@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.ServingState;
 import quire.model.JournalRow;
 import quire.model.Topic;
@@ -136,6 +137,23 @@ class StoodDownLeaderTest {
         try (var producer = new RawClient(node.port)) {
             producer.send(Requests.produce(ORDERS, 0, batch("in doubt")).setAcks((short) 0));
             assertThat(producer.isClosedByServer()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Only a close tells it of the refusal, and librdkafka then waits ever longer to connect again")
+    void aProducerThatReadsNoRepliesKeepsTheJournalThatIsStillServedToo() throws InterruptedException {
+        sendClientsAwayForTwoSeconds();
+
+        try (var producer = new RawClient(node.port)) {
+            // Framed by another, so that this one expects no reply.
+            producer.write(client.frame(
+                    Requests.produce(ORDERS, 0, batch("in doubt")).setAcks((short) 0), Requests.PRODUCE_BY_NAME));
+            // Each answer shows that the node has dealt with all before it.
+            producer.ping();
+            producer.ping();
+
+            assertThat(write(producer, ORDERS, 1, batch("confirmed"))).isEqualTo(Errors.NONE);
         }
     }
 

@@ -299,7 +299,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean awaitsHangUp(Lane lane) {
         int waitMillis = lane.route.doesHarmLate() ? lateBytes.millisInDoubt(System.nanoTime()) : 0;
-        if (waitMillis > 0) {
+        if (waitMillis > 0 && inbox.size() >= EARNEST_BYTES && inbox.holds(ApiKeys.PRODUCE.id)) {
+            // We have stopped reading, and writes can fill the socket. A client that is still there can ask again.
+            drop("its hang-up could be stuck behind its writes");
+        } else if (waitMillis > 0) {
             loop.alarms().set(throttleAlarm, waitMillis);
         }
         return waitMillis > 0;

@@ -57,6 +57,18 @@ final class Inbox {
         return bytes.getShort(bytes.readerIndex() + 6);
     }
 
+    /** Whether a request of that API has begun to arrive. Only the first frame's length has been checked. */
+    boolean holds(short key) {
+        long at = bytes.readerIndex();
+        while (at + PREFIX_BYTES <= bytes.writerIndex()) {
+            if (bytes.getShort((int) at + LENGTH_BYTES) == key) {
+                return true;
+            }
+            at += LENGTH_BYTES + bytes.getUnsignedInt((int) at);
+        }
+        return false;
+    }
+
     boolean hasLength() {
         return size() >= LENGTH_BYTES;
     }
