@@ -385,8 +385,14 @@ class GroupListingTest {
         groups.regainLeadership();
         confirmation.complete(true);
 
-        assertThat(listing.join())
-                .matches(it -> it.errorCode() != 0 || it.groups().size() == 1);
+        // The shard that has arrived may still be loading, or the node's patience may have run out.
+        ListGroupsResponseData answer = listing.join();
+        assertThat(Errors.forCode(answer.errorCode()))
+                .isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.COORDINATOR_NOT_AVAILABLE);
+        if (answer.errorCode() == 0) {
+            assertThat(answer.groups()).extracting("groupId").containsExactly(GROUP);
+        }
+        assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test

@@ -95,7 +95,7 @@ final class Inspector {
                 whole &= isMember(node, row)
                         && replica != null
                         && replica.flushedEnd() >= (history.forfeited ? replica.committedEnd() : history.end())
-                        && readAll(node, replica) != null;
+                        && readAll(node, row.id(), replica) != null;
             }
         }
         if (whole && !node.hasLatentDamage()) {
@@ -109,7 +109,7 @@ final class Inspector {
     }
 
     /** A hash of all that the replica retains, each batch having been checked; null if some can't be read. */
-    private @Nullable Long readAll(SimulatedNode node, Replica replica) {
+    private @Nullable Long readAll(SimulatedNode node, int journal, Replica replica) {
         long hash = 0;
         boolean complete = true;
         for (Partition held : replica.state().partitions()) {
@@ -121,7 +121,9 @@ final class Inspector {
                     break;
                 }
                 List<byte[]> bytes = batches.stream().map(CommittedBatch::bytes).toList();
-                if (partition.keepsPromises() && !PieceIds.isArchive(held.id())) {
+                if (PieceIds.isArchive(held.id())) {
+                    cluster.invariants.checkArchive(node, journal, replica.state(), held.id(), offset, batches);
+                } else if (partition.keepsPromises()) {
                     partition.history.checkRead(node, offset, bytes);
                 }
                 hash += bytes.stream().mapToLong(Arrays::hashCode).sum();
@@ -297,7 +299,7 @@ final class Inspector {
         if (!cluster.invariants.journal(row.id()).forfeited) {
             cluster.invariants.checkState(process, row.id(), replica.state());
         }
-        Long hash = readAll(process.node, replica);
+        Long hash = readAll(process.node, row.id(), replica);
         if (hash == null) {
             throw cluster.world.violation("%s can't read all of journal %d", process.node, row.id());
         }

@@ -16,8 +16,10 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import quire.broker.AppendResult;
 import quire.broker.Outcome;
+import quire.model.Batches;
 import quire.model.Change;
 import quire.model.ChangeSet;
+import quire.model.CommittedBatch;
 import quire.model.Entry;
 import quire.model.Floor;
 import quire.model.Handoff;
@@ -27,7 +29,9 @@ import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.model.Route;
+import quire.model.Topic;
 import quire.model.Topology;
+import quire.partition.Archives;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.storage.Replica;
@@ -45,6 +49,7 @@ final class Invariants {
     private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private long decisions;
+    private Consumer<Topic> topicWatcher = _ -> {};
 
     Invariants(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -67,6 +72,11 @@ final class Invariants {
 
     long decisions() {
         return decisions;
+    }
+
+    /** It sees each committed state of a topic, even one that the same commit overwrites. */
+    void watchTopics(Consumer<Topic> watcher) {
+        topicWatcher = watcher;
     }
 
     List<Attempt> attempts() {
@@ -116,9 +126,14 @@ final class Invariants {
 
     /** A partition that has never moved has its journal's epoch and leader, which are checked with the row. */
     void onRoutes(Topology before, ChangeSet commit) {
-        decisions += commit.changes().stream().allMatch(Change.RaiseFloor.class::isInstance) ? 0 : 1;
+        boolean onlyRaisesFloors =
+                !commit.changes().isEmpty() && commit.changes().stream().allMatch(Change.RaiseFloor.class::isInstance);
+        decisions += onlyRaisesFloors ? 0 : 1;
         int routes = 0;
         for (Change change : commit.changes()) {
+            if (change instanceof Change.PutTopic(Topic topic)) {
+                topicWatcher.accept(topic);
+            }
             if (change instanceof Change.PutRoute(Route route)) {
                 SimulatedPartition partition = cluster.partition(route.partitionId());
                 moved.add(partition);
@@ -217,6 +232,25 @@ final class Invariants {
             throw world.violation(
                     "%s has a state of journal %d that its first %d committed entries don't give",
                     process.node, journal, state.position());
+        }
+    }
+
+    /** What a replica reads of an archive must be the committed batches from the one that holds the offset on. */
+    void checkArchive(
+            SimulatedNode node, int journal, JournalState state, long id, long offset, List<CommittedBatch> read) {
+        JournalHistory history = journal(journal);
+        if (history.forfeited) {
+            return;
+        }
+        long next = offset;
+        for (CommittedBatch batch : read) {
+            long base = Batches.baseOffset(batch.bytes());
+            if (base > next
+                    || batch.endOffset() <= next
+                    || !Arrays.equals(batch.bytes(), history.batchAt(id, base, state.position()))) {
+                throw world.violation("%s has other rows at %d of an archive in journal %d", node, next, journal);
+            }
+            next = batch.endOffset();
         }
     }
 
@@ -333,7 +367,13 @@ final class Invariants {
             }
         };
         switch (entry.payload()) {
-            case Payload.Batch(long id, byte[] _) when PieceIds.isArchive(id) -> {}
+            case Payload.Batch(long id, byte[] bytes)
+            when PieceIds.isArchive(id) -> {
+                SimulatedPartition partition = cluster.partition(PieceIds.ownerOf(id));
+                if (partition.keepsPromises()) {
+                    Archives.rowsIn(bytes).forEach(partition.history::checkArchived);
+                }
+            }
             case Payload.Batch(long id, byte[] bytes) -> {
                 SimulatedPartition partition = cluster.partition(id);
                 if (partition.keepsPromises()) {

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
 import quire.model.Entry;
+import quire.model.Payload;
 import quire.partition.JournalState;
 import quire.storage.Replica;
 
@@ -53,6 +55,18 @@ final class JournalHistory {
                                 || (replica.end() >= end()
                                         && replica.epochBefore(end())
                                                 == entries.getLast().epoch())));
+    }
+
+    /** The last batch before a position to begin at this offset. An archive that is made again starts from zero. */
+    byte @Nullable [] batchAt(long partitionId, long offset, long position) {
+        for (Entry entry : entries.subList(0, (int) position).reversed()) {
+            if (entry.payload() instanceof Payload.Batch(long id, byte[] bytes)
+                    && id == partitionId
+                    && Batches.baseOffset(bytes) == offset) {
+                return bytes;
+            }
+        }
+        return null;
     }
 
     /** The state that any replica must have at a position, however it got there. */

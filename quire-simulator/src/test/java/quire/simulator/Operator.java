@@ -37,6 +37,7 @@ final class Operator {
     private final World world;
     private final Set<String> spentKeys = new HashSet<>();
     private final Set<String> confirmedSpeakers = new HashSet<>();
+    private final Set<String> lastWordsCommitted = new HashSet<>();
     private int topics;
     private int calls;
     private int keysMade;
@@ -45,6 +46,12 @@ final class Operator {
     Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.world = cluster.world;
+        cluster.invariants.watchTopics(topic -> {
+            if (topic.settings().get(SHARED_KEY) instanceof String said
+                    && said.endsWith(SIGNED + LARGE_CALL_COMMANDS)) {
+                lastWordsCommitted.add(said);
+            }
+        });
     }
 
     AdminCommand.CreateTopic newTopic() {
@@ -105,6 +112,9 @@ final class Operator {
             node.broker().administer(commands, 5000).thenAccept(results -> {
                 boolean isConfirmed = results.stream().allMatch(AdminResult::isOk);
                 if (isConfirmed && shares) {
+                    if (!lastWordsCommitted.contains(speaker + LARGE_CALL_COMMANDS)) {
+                        throw world.violation("call %s was confirmed, but its last word was never committed", speaker);
+                    }
                     confirmedSpeakers.add(speaker);
                     checkSharedSetting(topic.number());
                     world.after(World.SECOND, () -> checkSharedSetting(topic.number()));

@@ -11,6 +11,7 @@ import quire.broker.AppendResult;
 import quire.broker.EpochEnd;
 import quire.broker.Outcome;
 import quire.model.Batches;
+import quire.model.Handoff;
 import quire.model.Quota;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
@@ -102,6 +103,22 @@ final class PartitionHistory {
 
     boolean hasCommitted(Attempt.Content content) {
         return idempotent.containsKey(content);
+    }
+
+    /** A retry is answered from such a row, so each batch in it must be one that its producer committed just there. */
+    void checkArchived(Handoff.Producer row) {
+        List<Long> words = row.batches();
+        for (int i = 0; i < words.size(); i += 3) {
+            long sequences = words.get(i);
+            if (!(batches.get(words.get(i + 1)) instanceof Batch batch)
+                    || batch.attempt().content.producerId() != row.id()
+                    || batch.attempt().content.producerEpoch() != row.epoch()
+                    || batch.attempt().content.sequence() != (int) (sequences >>> 32)
+                    || batch.attempt().content.records() != (int) sequences
+                    || !Batches.isCopyOf(batch.bytes(), words.get(i + 2))) {
+                throw world.violation("%s archived a batch that it never committed: %s", partition, row);
+            }
+        }
     }
 
     void onTrimRequest(long offset) {

@@ -241,6 +241,42 @@ class EvictedProducerTest {
         assertThat(next.awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
     }
 
+    /** Its row outlasts its messages, and only the row tells its next batch from a retry. */
+    @Test
+    void aForgottenProducerWaitsForItsOldJournalsHungDisksAndThenGoesOn() {
+        var wide = SimulatedCluster.withNodes(6)
+                .journalsPerNode(1)
+                .maxProducers(60)
+                .start();
+        SimulatedPartition moved =
+                wide.createPartitionOn("shop.moved", Map.of(), wide.nodes().subList(3, 6));
+        List<SimulatedNode> holders = moved.replicas();
+        int elsewhere = wide.createPartitionOn(
+                        "shop.other", Map.of(), wide.nodes().subList(0, 3))
+                .journal();
+        for (int producer = 0; producer < 100; producer++) {
+            moved.produce(Content.idempotent("hello", producer * 31 % 100, 0)).awaitAcknowledged();
+        }
+        wide.runFor(ofSeconds(1));
+        moved.moveTo(elsewhere);
+        holders.forEach(SimulatedNode::restart);
+        wide.healAndSettle();
+        holders.forEach(holder -> holder.slowDisk(ofSeconds(1000)));
+        Content next = Content.idempotent("next", 62, 1);
+        Attempt waiting = moved.produce(next);
+        wide.runFor(ofMillis(500));
+        wide.await(moved.trimVia(moved.leader(), 100));
+
+        assertThat(moved.produce(Content.idempotent("remembered", 99 * 31 % 100, 1))
+                        .awaitAcknowledged())
+                .isEqualTo(100);
+        assertThat(waiting.awaitOutcome()).isEqualTo(Outcome.TIMED_OUT);
+
+        holders.forEach(SimulatedNode::kill);
+        wide.healAndSettle();
+        assertThat(moved.produce(next).awaitAcknowledged()).isEqualTo(101);
+    }
+
     @Test
     void aShortSearchDoesNotWaitBehindConsumersOfTheBacklog() {
         write(0, 1);
