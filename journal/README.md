@@ -115,6 +115,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [moves-in-the-simulator](moves-in-the-simulator.md): aiming faults at a move's steps, counting what was reached, and two bugs
 - [reviewing-partitions-that-move](reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
 - [checking-replaced-tests](checking-replaced-tests.md): which rewritten tests had become looser, what was restored, and two failures explained
+- [tests-that-changed](tests-that-changed.md): which tests the fixes made looser, which had to be, and what was restored
 
 ## Bugs that tests found
 
