@@ -224,6 +224,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-deleted-tenants-last-bill](a-deleted-tenants-last-bill.md): a restart erased the usage of deleted tenants
 - [usage-on-an-old-disk](usage-on-an-old-disk.md): a node on an old copy of its disk overwrote the usage that its keepers had
 - [each-run-counts-usage-apart](each-run-counts-usage-apart.md): each start while a node was away left a share of usage for good
+- [usage-copied-to-an-older-keeper](usage-copied-to-an-older-keeper.md): during an upgrade, `copied` was said of counts that no other node had
 - [usage-of-a-brief-run-on-an-old-disk](usage-of-a-brief-run-on-an-old-disk.md): a node killed soon after a start on an old disk lost what it had saved
 - [usage-billed-twice-from-an-early-copy](usage-billed-twice-from-an-early-copy.md): a restored disk had counts that had been moved to another share
 - [usage-uncopied-on-a-full-disk](usage-uncopied-on-a-full-disk.md): a start on a full disk, with a node away, left new counts without a copy

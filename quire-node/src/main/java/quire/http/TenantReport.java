@@ -1,5 +1,7 @@
 package quire.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,13 @@ public record TenantReport(
             List<Share> kept,
             List<Tally.Run> runs,
             List<Long> folded) {
+        /** An older node leaves the last fields out. */
+        public NodeUsage {
+            kept = requireNonNullElse(kept, List.of());
+            runs = requireNonNullElse(runs, List.of());
+            folded = requireNonNullElse(folded, List.of());
+        }
+
         /** Of a node that has no copies. */
         public NodeUsage(int node, long sinceMillis, boolean saved, List<Usage> tenants, String placement) {
             this(node, sinceMillis, saved, tenants, placement, false, List.of(), List.of(), List.of());
@@ -74,6 +83,12 @@ public record TenantReport(
      * @param folded the ids of the runs that are in the rest
      */
     public record Share(int node, long sinceMillis, List<Totals> tenants, List<Tally.Run> runs, List<Long> folded) {
+        /** An older node leaves the last fields out. */
+        public Share {
+            runs = requireNonNullElse(runs, List.of());
+            folded = requireNonNullElse(folded, List.of());
+        }
+
         public static Share of(int node, long sinceMillis, Tally tally) {
             Map<String, Totals> sums = new HashMap<>();
             Stream.concat(tally.totals().stream(), tally.runs().stream().flatMap(run -> run.tenants().stream()))

@@ -245,7 +245,10 @@ final class UsageCopies {
                 .thenAcceptAsync(
                         answer -> answer.ifPresent(kept -> {
                             own.ledger.merge(Tally.read(new ByteReader(kept)));
-                            unheard.remove(member);
+                            // Any other would keep folded totals without their ids, to be billed beside the runs.
+                            if (UsageFeed.knowsRuns(kept)) {
+                                unheard.remove(member);
+                            }
                         }),
                         thread);
     }

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import quire.broker.Broker;
 import quire.kafka.quota.Tally;
+import quire.kafka.quota.Totals;
+import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Member;
 import quire.node.UsageLedger.Changes;
@@ -36,6 +38,13 @@ final class UsageFeed {
                 .toArray();
     }
 
+    /** A keeper from before there were runs skips them and answers as usual, but with nothing after its totals. */
+    static boolean knowsRuns(byte[] answer) {
+        var in = new ByteReader(answer);
+        var _ = in.structs(Totals::read);
+        return !in.isAtEnd();
+    }
+
     boolean isFailing() {
         return failuresInARow >= FAILURES_THAT_COUNT;
     }
@@ -62,7 +71,7 @@ final class UsageFeed {
         return broker.copyUsage(keeper.node(), message(share.id, changes.tally(), keeper))
                 .thenAcceptAsync(
                         answer -> {
-                            if (answer.isEmpty()) {
+                            if (answer.filter(UsageFeed::knowsRuns).isEmpty()) {
                                 failuresInARow++;
                             } else {
                                 failuresInARow = 0;

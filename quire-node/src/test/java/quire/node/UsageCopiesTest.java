@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.kafka.quota.Tally;
 import quire.kafka.quota.Totals;
+import quire.model.ByteWriter;
 import quire.model.Change;
 import quire.model.NodeInfo;
 import quire.model.TenantId;
@@ -33,6 +35,27 @@ class UsageCopiesTest extends UsageFixture {
             settle();
             assertThat(billed("shop")).isEqualTo(15 + id);
         }
+    }
+
+    @Test
+    void keepersThatKnowNothingOfRunsNeitherConfirmOneNorLetItBeFolded() throws IOException {
+        kill(1);
+        byte[] noTotals = new ByteWriter().structs(List.<Totals>of(), Totals::write).toArray();
+        running.values().forEach(run -> run.keeper = _ -> CompletableFuture.completedFuture(noTotals));
+        start(new Run(1, 1).count("shop", 100));
+        settle();
+
+        assertThat(node(1).copies.beginRound().join()).isFalse();
+        assertThat(node(1).own("shop").runs()).hasSize(1);
+
+        for (int id = 2; id <= 5; id++) {
+            kill(id);
+            start(new Run(id, 1));
+        }
+        settle();
+        assertThat(node(1).copies.beginRound().join()).isTrue();
+        kill(1);
+        assertThat(billed("shop")).isEqualTo(100);
     }
 
     @Test
