@@ -287,6 +287,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
 - [an-archive-damaged-everywhere](an-archive-damaged-everywhere.md): forgotten producers waited for good, and no loss could be accepted
 - [racing-writers-overshoot](racing-writers-overshoot.md): every node took the same room in `stored-bytes` for its own
+- [claims-that-defeat-each-other](claims-that-defeat-each-other.md): nodes competed for the last room in a quota, and none got it
+- [a-stream-takes-every-allowance](a-stream-takes-every-allowance.md): a tenant's larger batch waited for as long as its stream ran
+- [a-limit-lowered-during-a-count](a-limit-lowered-during-a-count.md): a node kept its slice of the old limit
 - [searches-at-rest](searches-at-rest.md): failed searches kept a tenant's others out
 - [a-producer-that-returns-to-many-partitions](a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [followers-that-answer-but-get-nothing](followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through

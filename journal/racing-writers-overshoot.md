@@ -22,5 +22,5 @@ the same room for its own. The simulator's only test awaited each write, and all
 **Cost.**
 - A tenant's first write on each node, and its first after a change of the limit, waits for a round trip, or 0.7 s if a leader is silent. So does a batch larger than the node's allowance, after up to 0.1 s of rest, or 1 s for a tenant with thousands of partitions.
 - Three nodes now exchange counts too. The answer has a new field, with no new version.
-- When more is offered than fits, nodes compete for the last batches. A write that has waited 2.3 s gets a retriable error. Thirty simulated nodes, each offering an eleventh of the limit, hadn't settled by then.
+- When more is offered than fits, nodes compete for the last batches. A write that has waited 2.3 s gets a retriable error. They now [take turns](claims-that-defeat-each-other.md).
 - A node that doesn't answer declares nothing, just as its journals count as empty.

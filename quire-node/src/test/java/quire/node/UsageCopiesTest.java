@@ -40,7 +40,8 @@ class UsageCopiesTest extends UsageFixture {
     @Test
     void keepersThatKnowNothingOfRunsNeitherConfirmOneNorLetItBeFolded() throws IOException {
         kill(1);
-        byte[] noTotals = new ByteWriter().structs(List.<Totals>of(), Totals::write).toArray();
+        byte[] noTotals =
+                new ByteWriter().structs(List.<Totals>of(), Totals::write).toArray();
         running.values().forEach(run -> run.keeper = _ -> CompletableFuture.completedFuture(noTotals));
         start(new Run(1, 1).count("shop", 100));
         settle();

@@ -69,7 +69,8 @@ public final class SpaceAdmission {
         String tenant = write.topic().tenant();
         return !tenant.equals(Topic.GROUPS)
                 && (pace.holdsBack(tenant, archiveBytes)
-                        || quota.check(tenant, write.batch().length) == StoredBytesQuota.Verdict.UNSURE);
+                        || quota.check(tenant, write.route().partitionId(), write.batch().length)
+                                == StoredBytesQuota.Verdict.UNSURE);
     }
 
     /** @param headroom of the journal's disks */
@@ -85,7 +86,7 @@ public final class SpaceAdmission {
         if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
             return Outcome.DISK_FULL;
         }
-        return switch (quota.check(tenant, write.batch().length)) {
+        return switch (quota.check(tenant, write.route().partitionId(), write.batch().length)) {
             case FITS -> Outcome.OK;
             case OVER -> Outcome.OVER_QUOTA;
             case UNSURE -> Outcome.UNAVAILABLE;
@@ -102,7 +103,7 @@ public final class SpaceAdmission {
         String tenant = write.topic().tenant();
         pace.charge(tenant, archiveBytes);
         reserve.charge(tenant, journal, write.batch().length);
-        return quota.charge(tenant, write.batch().length) instanceof Runnable release
+        return quota.charge(tenant, write.route().partitionId(), write.batch().length) instanceof Runnable release
                 ? write.beforeAnswer(release)
                 : write;
     }

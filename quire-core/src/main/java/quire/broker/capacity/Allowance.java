@@ -9,6 +9,9 @@ import quire.model.Ticks;
  *
  * <p>It declares only what exceeds its <em>slice</em>, which it may keep for as long as it likes. All the slices together are the most by which a
  * tenant can exceed its limit.
+ *
+ * <p>Claims that don't all fit defeat each other. The nodes then take <em>turns</em> by id: one whose batch would fit after
+ * those before it keeps its claim, and the rest count without one until theirs would too.
  */
 final class Allowance {
     /** What exceeds the slice then lapses, since it may be keeping other nodes from the last of the room. */
@@ -19,10 +22,15 @@ final class Allowance {
     private long claimed;
     private long uncommitted;
     private long grantedTick;
+    private long claimLapsesTick;
+    private long roomInTurn = Long.MAX_VALUE;
 
-    /** For a new limit, of which no count has yet shown that it leaves any room. */
+    /** For a new limit, of which no count has yet shown that it leaves any room. One that is under way claimed by the old limit. */
     void revoke() {
+        slice = 0;
         left = 0;
+        claimed = 0;
+        roomInTurn = Long.MAX_VALUE;
     }
 
     void setSlice(long newSlice) {
@@ -42,7 +50,7 @@ final class Allowance {
     }
 
     long declared(long tick) {
-        return Math.max(0, uncommitted + left(tick) + claimed - slice);
+        return Math.max(0, uncommitted + left(tick) + (tick > claimLapsesTick ? 0 : claimed) - slice);
     }
 
     void spend(int bytes, long tick) {
@@ -55,22 +63,26 @@ final class Allowance {
     }
 
     /** Before a count begins. */
-    void claimUpTo(long bytes, long tick) {
-        claimed = Math.max(0, bytes - left(tick));
+    void claimUpTo(long bytes, int needed, long tick) {
+        boolean isInTurn = needed <= roomInTurn || tick - grantedTick > LIFE_TICKS;
+        claimed = Math.max(0, (isInTurn ? bytes : slice) - left(tick));
+        claimLapsesTick = Long.MAX_VALUE;
     }
 
     /**
-     * Returns whether a batch of the needed size may now be let in. If not, it keeps only its slice, or each of several nodes
+     * Unless a batch of the needed size may now be let in, it keeps only its slice, or each of several nodes
      * could sit on a part of the room for the last batch.
      *
      * @param room what the limit leaves, after all that was counted and declared, and all that this node has let in besides
+     * @param declaredLater the part of what was declared that is of nodes whose turn comes after this one's
      */
-    boolean settleClaim(long room, int needed, long tick) {
+    void settleClaim(long room, long declaredLater, int needed, long tick) {
         left = left(tick);
         left += Math.clamp(room + slice - left, 0, claimed);
         left = left < needed ? Math.min(left, slice) : left;
-        claimed = 0;
+        roomInTurn = room + declaredLater + slice;
+        claimed = left < needed && needed <= roomInTurn ? needed - left : 0;
+        claimLapsesTick = tick + LIFE_TICKS;
         grantedTick = tick;
-        return left >= needed;
     }
 }

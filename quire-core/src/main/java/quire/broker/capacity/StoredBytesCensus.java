@@ -1,5 +1,6 @@
 package quire.broker.capacity;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,8 +30,8 @@ public final class StoredBytesCensus {
     private static final int PATIENCE_TICKS = Ticks.ofMillis(600);
 
     interface Result {
-        /** @param declared by the other nodes that answered: see {@link Allowance} */
-        void accept(long bytes, long declared);
+        /** @param declaredByNode of the other nodes that answered: see {@link Allowance} */
+        void accept(long bytes, Int2LongMap declaredByNode);
     }
 
     /** One tenant's sum over the partitions that were asked about. */
@@ -48,7 +49,7 @@ public final class StoredBytesCensus {
         void add(long more) {
             bytes += more;
             if (--awaited == 0) {
-                done.accept(bytes, declaredByNode.values().longStream().sum());
+                done.accept(bytes, declaredByNode);
             }
         }
     }

@@ -1,6 +1,6 @@
 package quire.broker.capacity;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +33,21 @@ public final class StoredBytesQuota {
 
     private static final class Estimate {
         final Allowance allowance = new Allowance();
+        final WaitingBatches waiting = new WaitingBatches();
         long limit = Quota.UNLIMITED;
         long countedBytes;
         long admittedSince;
         long countedTick = NEVER;
         long countedLineup;
         int restTicks;
-        long retryTick;
         boolean counting;
 
         long bytes() {
             return countedBytes + admittedSince;
+        }
+
+        boolean hasRoomFor(int batchBytes) {
+            return bytes() + batchBytes <= limit;
         }
     }
 
@@ -65,7 +69,7 @@ public final class StoredBytesQuota {
         this.census = census;
     }
 
-    public Verdict check(String tenant, int bytes) {
+    public Verdict check(String tenant, long partitionId, int bytes) {
         long limit = tenants.version() == 0 ? Quota.UNLIMITED : tenants.limit(tenant, Quota.STORED_BYTES);
         if (limit == Quota.UNLIMITED) {
             return Verdict.FITS;
@@ -77,19 +81,26 @@ public final class StoredBytesQuota {
             // Only an operator can end a rest like this.
             estimate.restTicks = 0;
         }
-        if (!estimate.counting && isDue(estimate, bytes)) {
-            recount(tenant, estimate, bytes);
+        int reserved = estimate.waiting.reservedAgainst(partitionId, tick);
+        int needed = reserved > 0 ? reserved : bytes;
+        if (!estimate.counting && isDue(estimate, estimate.hasRoomFor(bytes) ? needed : bytes)) {
+            recount(tenant, estimate, needed);
         }
-        Verdict verdict = judge(estimate, bytes);
+        Verdict verdict = judge(estimate, bytes, reserved);
+        if (!estimate.hasRoomFor(bytes)) {
+            estimate.waiting.remove(partitionId);
+        } else if (verdict == Verdict.UNSURE) {
+            estimate.waiting.note(partitionId, bytes, tick);
+        }
         if (verdict == Verdict.UNSURE && estimate.counting) {
             census.hurry();
         }
         return verdict;
     }
 
-    private Verdict judge(Estimate estimate, int bytes) {
-        if (estimate.bytes() + bytes <= estimate.limit) {
-            return bytes <= estimate.allowance.left(tick) ? Verdict.FITS : Verdict.UNSURE;
+    private Verdict judge(Estimate estimate, int bytes, int reserved) {
+        if (estimate.hasRoomFor(bytes)) {
+            return bytes <= estimate.allowance.left(tick) - reserved ? Verdict.FITS : Verdict.UNSURE;
         }
         boolean isFresh =
                 tick - estimate.countedTick <= estimate.restTicks + FRESH_TICKS && estimate.countedLineup == lineup();
@@ -112,10 +123,11 @@ public final class StoredBytesQuota {
     }
 
     /** Returns what to run once the batch has been answered, or null if nothing is counted for the tenant. */
-    public @Nullable Runnable charge(String tenant, int bytes) {
+    public @Nullable Runnable charge(String tenant, long partitionId, int bytes) {
         if (!(estimates.get(tenant) instanceof Estimate estimate)) {
             return null;
         }
+        estimate.waiting.remove(partitionId);
         estimate.admittedSince += bytes;
         estimate.allowance.spend(bytes, tick);
         return () -> estimate.allowance.onAnswered(bytes);
@@ -136,12 +148,12 @@ public final class StoredBytesQuota {
     /** It counts before the allowance is used up, so that a steady writer seldom waits. */
     private boolean isDue(Estimate estimate, int bytes) {
         long rested = tick - estimate.countedTick;
-        if (estimate.countedTick == NEVER || estimate.bytes() + bytes > estimate.limit) {
+        if (estimate.countedTick == NEVER || !estimate.hasRoomFor(bytes)) {
             return rested >= estimate.restTicks;
         }
         long spare = estimate.allowance.left(tick) - bytes;
         return spare < 0
-                ? rested >= Math.min(estimate.restTicks, Allowance.LIFE_TICKS) && tick >= estimate.retryTick
+                ? rested >= Math.min(estimate.restTicks, Allowance.LIFE_TICKS)
                 : rested >= estimate.restTicks && spare < estimate.allowance.slice() / 2;
     }
 
@@ -164,18 +176,21 @@ public final class StoredBytesQuota {
         allowance.setSlice(estimate.limit / UNDECLARED_PARTS / nodes());
         // All the nodes together claim about half of the room. A part of a batch would only be in the others' way.
         long share = (estimate.limit - Math.max(here.bytesHeld(), estimate.bytes())) / 2 / nodes();
-        allowance.claimUpTo(allowance.slice() + Math.max(1, share / bytes) * bytes, tick);
+        allowance.claimUpTo(allowance.slice() + Math.max(1, share / bytes) * bytes, bytes, tick);
         estimate.counting = true;
-        census.count(here.ledElsewhere(), (elsewhere, declared) -> {
+        census.count(here.ledElsewhere(), (elsewhere, declaredByNode) -> {
             estimate.countedBytes = here.bytesLed() + elsewhere;
             estimate.admittedSince -= covered;
             estimate.countedTick = startTick;
             estimate.countedLineup = startLineup;
             estimate.counting = false;
-            boolean fits =
-                    allowance.settleClaim(estimate.limit - estimate.bytes() - uncommitted - declared, bytes, tick);
-            // Nodes whose claims have defeated each other must not try again in step.
-            estimate.retryTick = fits ? 0 : tick + 1 + (HashCommon.mix(tick << 16 | self) & 3);
+            long declared = declaredByNode.values().longStream().sum();
+            long declaredLater = declaredByNode.int2LongEntrySet().stream()
+                    .filter(node -> node.getIntKey() > self)
+                    .mapToLong(Int2LongMap.Entry::getLongValue)
+                    .sum();
+            allowance.settleClaim(
+                    estimate.limit - estimate.bytes() - uncommitted - declared, declaredLater, bytes, tick);
         });
     }
 
