@@ -300,12 +300,12 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-java-member-repeats-an-old-commit](a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-late-commit-hides-a-loss](a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
 - [a-hang-up-read-byte-by-byte](a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
-- [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): open; an empty node at another cluster's old address joined that one
 - [the-idle-check-looked-late](the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): an empty node at another cluster's old address joined that one
 - [a-busy-node-looked-dead](a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
 - [sigterm-during-the-start](sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [a-blank-node-answers-for-any-cluster](a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's
+- [a-new-cluster-takes-a-live-ones-id](a-new-cluster-takes-a-live-ones-id.md): after an accepted loss, because one of its addresses had been the other's
 - [an-abandoned-request-takes-effect-late](an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name
 - [a-leap-of-the-monotonic-clock](a-leap-of-the-monotonic-clock.md): it expired young messages
 - [an-empty-fetch-in-a-crowd](an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either

@@ -28,4 +28,4 @@ At first a node that knew no cluster left its peers out of the audit log, which 
 No version changes. A blank node of an earlier version still joins whoever dials it.
 
 **What no node can tell.** If most addresses in a node's list are another cluster's controllers, the list names that cluster. And if all of a new cluster's controllers are empty while another cluster's nodes
-call them, that looks like lost metadata: they wait, and an operator who accepts the loss gives them the callers' cluster.
+call [every one of them](a-new-cluster-takes-a-live-ones-id.md), that looks like lost metadata: they wait, and an operator who accepts the loss gives them the callers' cluster.

@@ -2,8 +2,11 @@ package quire.quorum;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
 
 /**
  * The nodes that have called this voter's node, and belong to a cluster already. Empty controllers have no other way to
@@ -29,9 +32,37 @@ record Callers(boolean hadTime, SortedMap<Integer, Long> clusterByNode) {
         return clusterByNode.isEmpty();
     }
 
+    /**
+     * Those whose cluster has called every other voter too, as nodes that have lost their controllers do. The rest may
+     * have working controllers, and only remember an address that has since been given away.
+     */
+    Callers ofEveryVoter(Survey survey) {
+        SortedMap<Integer, Long> shared = new TreeMap<>(clusterByNode);
+        for (int voter : survey.others()) {
+            Callers theirs = survey.answers().get(voter) instanceof Report answer ? answer.callers() : NONE;
+            shared.values().retainAll(theirs.clusterByNode.values());
+        }
+        return new Callers(hadTime, shared);
+    }
+
     /** The one that most of them belong to. There must be some. */
     long clusterId() {
         var ids = clusterByNode.values();
         return Collections.max(ids, Comparator.comparingInt(id -> Collections.frequency(ids, id)));
+    }
+
+    void write(ByteWriter out) {
+        out.bool(hadTime)
+                .list(
+                        clusterByNode.entrySet(),
+                        (caller, o) -> o.int32(caller.getKey()).int64(caller.getValue()));
+    }
+
+    static Callers read(ByteReader in) {
+        boolean hadTime = in.bool();
+        SortedMap<Integer, Long> clusterByNode = new TreeMap<>();
+        in.list(i -> Map.entry(i.int32(), i.int64()))
+                .forEach(caller -> clusterByNode.put(caller.getKey(), caller.getValue()));
+        return new Callers(hadTime, clusterByNode);
     }
 }

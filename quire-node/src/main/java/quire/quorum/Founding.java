@@ -6,8 +6,8 @@ import java.util.stream.Collectors;
 /**
  * Decides which cluster a voter belongs to.
  *
- * <p>Only the voter with the lowest id ever invents a cluster id, only when every disk is new and no node of an existing cluster has called, and it saves the id before
- * telling anyone. The others copy it. So a crash at any step leaves either no id or one.
+ * <p>Only the voter with the lowest id ever invents a cluster id, only when every disk is new and no node of an existing cluster has called
+ * or else on an operator's word, and it saves the id before telling anyone. The others copy it. So a crash at any step leaves either no id or one.
  */
 final class Founding {
     sealed interface Verdict {}
@@ -35,7 +35,18 @@ final class Founding {
         if (callers.isEmpty()) {
             return callers.hadTime() ? verdict : new Stay();
         }
-        return verdict instanceof Found && survey.excuses(own) ? new Join(callers.clusterId()) : new Bereft();
+        if (!(verdict instanceof Found) || !survey.excuses(own)) {
+            return new Bereft();
+        }
+        // Two quorums with one id would take each other's nodes. A new id costs the callers nothing on their disks.
+        Callers orphans = callers.ofEveryVoter(survey);
+        if (!orphans.isEmpty()) {
+            return new Join(orphans.clusterId());
+        }
+        boolean allHadTime = callers.hadTime()
+                && survey.answers().values().stream()
+                        .allMatch(answer -> answer.callers().hadTime());
+        return allHadTime ? verdict : new Bereft();
     }
 
     static Verdict decide(Report own, Survey survey) {

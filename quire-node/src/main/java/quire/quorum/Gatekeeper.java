@@ -83,7 +83,8 @@ final class Gatekeeper {
         VoteGate.Stage stage = gate.stage(); // Read first, as it is published last.
         Identity saved = identity;
         long term = Math.max(ratisTerm, saved.termFloor());
-        return new Report(saved.clusterId(), boot, saved.disk(), stage, term, logEnd, leaderId, excusedBoots);
+        Callers called = saved.clusterId() == Report.NO_CLUSTER ? callers.get() : Callers.NONE;
+        return new Report(saved.clusterId(), boot, saved.disk(), stage, term, logEnd, leaderId, excusedBoots, called);
     }
 
     void heard(int voter, @Nullable Report answer) {

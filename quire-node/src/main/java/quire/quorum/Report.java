@@ -12,6 +12,7 @@ import quire.model.ByteWriter;
  * @param term the highest it may have acted in
  * @param leaderId -1 if it knows of no living leader
  * @param excusedBoots those for which the operator has accepted loss
+ * @param callers none once it has a cluster, and from earlier versions
  */
 record Report(
         long clusterId,
@@ -21,7 +22,8 @@ record Report(
         long term,
         LogEnd logEnd,
         int leaderId,
-        Set<Long> excusedBoots) {
+        Set<Long> excusedBoots,
+        Callers callers) {
     static final long NO_CLUSTER = 0;
     static final int NO_LEADER = -1;
 
@@ -34,7 +36,8 @@ record Report(
                 .int64(logEnd.term())
                 .int64(logEnd.index())
                 .int32(leaderId)
-                .list(excusedBoots, (excused, o) -> o.int64(excused));
+                .list(excusedBoots, (excused, o) -> o.int64(excused))
+                .struct(callers, Callers::write);
     }
 
     static Report read(ByteReader in) {
@@ -46,6 +49,7 @@ record Report(
                 in.int64(),
                 new LogEnd(in.int64(), in.int64()),
                 in.int32(),
-                Set.copyOf(in.list(ByteReader::int64)));
+                Set.copyOf(in.list(ByteReader::int64)),
+                in.isAtEnd() ? Callers.NONE : in.struct(Callers::read));
     }
 }

@@ -34,15 +34,23 @@ final class WaitingReason {
                 .distinct()
                 .count();
         if (clusters == 0 && (own.disk() == DiskState.LOST || survey.isUnderWay())) {
-            return forOperator("every controller's disk is empty or damaged"
-                    + (callers.isEmpty()
-                            ? ""
-                            : ", though nodes " + callers.clusterByNode().keySet() + " belong to a cluster already"));
+            return forOperator("every controller's disk is empty or damaged" + aboutCallers(callers, survey));
         }
         return clusters > 1
                 ? "this disk is empty, and " + controllers(survey.others())
                         + " have disks from different clusters; give the stray one its own disk, and keep the one that it has now"
                 : "waiting for " + controllers(survey.others()) + " to agree that the cluster is new";
+    }
+
+    private static String aboutCallers(Callers callers, Survey survey) {
+        if (callers.isEmpty()) {
+            return "";
+        }
+        return ", though nodes " + callers.clusterByNode().keySet() + " belong to a cluster already. "
+                + (callers.ofEveryVoter(survey).isEmpty()
+                        ? "It has not called every controller, so accepting the loss founds a new cluster without those nodes"
+                        : "It has called every controller, so accepting the loss takes over that cluster, whose nodes then set"
+                                + " all their messages aside");
     }
 
     private static String forWitnesses(Report own, Survey everyone) {

@@ -59,11 +59,43 @@ class FoundingTest {
                 .isEqualTo(new Founding.Join(9));
     }
 
+    @Test
+    void anAcceptedLossTakesTheIdOnlyOfAClusterThatHasCalledEveryVoter() {
+        Callers called = Callers.NONE.with(4, 8);
+        Survey twoCalled = BY_FIRST.with(2, excusing(Callers.NONE.with(5, 8)));
+
+        assertThat(Founding.decide(EMPTY, twoCalled.with(3, excusing(called)), called))
+                .isEqualTo(new Founding.Join(8));
+        assertThat(Founding.decide(
+                        EMPTY,
+                        twoCalled.with(3, excusing(called)),
+                        called.with(6, 9).with(7, 9)))
+                .isEqualTo(new Founding.Join(8));
+        assertThat(Founding.decide(EMPTY, twoCalled.with(3, excusing(Callers.NONE.with(4, 9))), called))
+                .isEqualTo(new Founding.Found());
+        assertThat(Founding.decide(EMPTY, twoCalled.with(3, excusing(Callers.AWAITED)), called))
+                .isEqualTo(new Founding.Bereft());
+        assertThat(Founding.decide(EMPTY, twoCalled.with(3, null), called)).isEqualTo(new Founding.Bereft());
+    }
+
+    private static Report excusing(Callers callers) {
+        return new Report(
+                Report.NO_CLUSTER,
+                43,
+                DiskState.LOST,
+                Stage.WAITING,
+                0,
+                LogEnd.NONE,
+                Report.NO_LEADER,
+                Set.of(EMPTY.boot()),
+                callers);
+    }
+
     private static Report in(long clusterId) {
         return report(clusterId, DiskState.KEPT, Stage.WAITING);
     }
 
     private static Report report(long clusterId, DiskState disk, Stage stage) {
-        return new Report(clusterId, 42, disk, stage, 0, LogEnd.NONE, Report.NO_LEADER, Set.of());
+        return new Report(clusterId, 42, disk, stage, 0, LogEnd.NONE, Report.NO_LEADER, Set.of(), Callers.NONE);
     }
 }

@@ -343,7 +343,8 @@ final class ModelQuorum {
 
         private Report report() {
             long term = Math.max(disk.term(), disk.termFloor());
-            return new Report(1, boot, disk.state(), gate.stage(), term, disk.end(), Report.NO_LEADER, Set.of());
+            return new Report(
+                    1, boot, disk.state(), gate.stage(), term, disk.end(), Report.NO_LEADER, Set.of(), Callers.NONE);
         }
 
         private void write(Disk next) {

@@ -42,7 +42,8 @@ class OutboundTest {
     private static Gatekeeper openGate(QuorumConfig config) throws IOException {
         Gatekeeper keeper =
                 new Gatekeeper(config, VoterDisk.prepare(config, false).inCluster(7));
-        Report open = new Report(7, 0, DiskState.NEW, VoteGate.Stage.OPEN, 0, LogEnd.NONE, Report.NO_LEADER, Set.of());
+        Report open = new Report(
+                7, 0, DiskState.NEW, VoteGate.Stage.OPEN, 0, LogEnd.NONE, Report.NO_LEADER, Set.of(), Callers.NONE);
         keeper.heard(2, open);
         keeper.heard(3, open);
         keeper.review(keeper.report(0, LogEnd.NONE, Report.NO_LEADER), LogEnd.NONE);

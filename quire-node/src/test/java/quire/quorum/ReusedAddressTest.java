@@ -13,6 +13,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Another cluster's voter has the id and the address of one of ours. */
 @Execution(ExecutionMode.CONCURRENT)
 class ReusedAddressTest {
+    private static final long CALLERS_CLUSTER = 8;
+
     @TempDir
     Path root;
 
@@ -64,6 +66,39 @@ class ReusedAddressTest {
             staysTrue(
                     "they join none",
                     () -> ours.quorum(1).clusterId() == 0 && ours.quorum(2).clusterId() == 0);
+        }
+    }
+
+    @Test
+    void anAcceptedLossDoesNotTakeTheIdOfAClusterThatCallsOneAddress() throws IOException {
+        try (Voters ours = new Voters(root, 3)) {
+            ours.start(1);
+            ours.quorum(1).calledBy(4, CALLERS_CLUSTER);
+            ours.start(2, 3);
+            ours.await("a reason", () -> ours.status(1).needsOperator());
+            String reason = ours.status(1).waitingFor();
+
+            ours.quorum(1).acceptLoss();
+
+            ours.commit("first");
+            assertThat(ours.quorum(1).clusterId()).isNotZero().isNotEqualTo(CALLERS_CLUSTER);
+            assertThat(reason).contains("founds a new cluster without those nodes");
+        }
+    }
+
+    @Test
+    void butItDoesOfOneThatCallsThemAll() throws IOException {
+        try (Voters ours = new Voters(root, 3)) {
+            for (int id : ours.all()) {
+                ours.start(id);
+                ours.quorum(id).calledBy(4, CALLERS_CLUSTER);
+            }
+            ours.await("a reason", () -> ours.status(1).waitingFor().contains("takes over that cluster"));
+
+            ours.quorum(1).acceptLoss();
+
+            ours.commit("first");
+            assertThat(ours.quorum(1).clusterId()).isEqualTo(CALLERS_CLUSTER);
         }
     }
 }

@@ -83,10 +83,12 @@ class VoteGateTest {
 
     @Test
     void anAcceptedLossDoesNotExcuseALaterStart() {
-        Report excusing = new Report(1, 50, DiskState.KEPT, Stage.OPEN, 3, new LogEnd(3, 7), 2, Set.of(41L));
+        Report excusing =
+                new Report(1, 50, DiskState.KEPT, Stage.OPEN, 3, new LogEnd(3, 7), 2, Set.of(41L), Callers.NONE);
         Survey three = OF_FIVE.with(2, excusing).with(3, kept(7));
 
-        Report excused = new Report(1, 41, DiskState.KEPT, Stage.WAITING, 3, new LogEnd(3, 7), -1, Set.of());
+        Report excused =
+                new Report(1, 41, DiskState.KEPT, Stage.WAITING, 3, new LogEnd(3, 7), -1, Set.of(), Callers.NONE);
         assertThat(VoteGate.CLOSED.review(excused, excused.logEnd(), three, 0).stage())
                 .isEqualTo(Stage.OPEN);
         assertThat(VoteGate.CLOSED.review(kept(7), excused.logEnd(), three, 0).stage())
@@ -98,7 +100,7 @@ class VoteGateTest {
     }
 
     private static Report report(DiskState disk, LogEnd end) {
-        return new Report(1, 42, disk, Stage.WAITING, end.term(), end, Report.NO_LEADER, Set.of());
+        return new Report(1, 42, disk, Stage.WAITING, end.term(), end, Report.NO_LEADER, Set.of(), Callers.NONE);
     }
 
     private static void run(int voters, long seed, Flaw flaw) {
