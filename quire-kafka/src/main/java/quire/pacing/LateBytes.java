@@ -1,6 +1,7 @@
 package quire.pacing;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes that end a connection's silence may have been held up by a cut, and their sender may have hung up since. TCP sends
@@ -15,17 +16,28 @@ public final class LateBytes {
 
     private long lastArrivalNanos;
     private long doubtEndsNanos;
+    private @Nullable Long startOfLastSilence;
 
     public LateBytes(long connectedNanos) {
         lastArrivalNanos = connectedNanos;
         doubtEndsNanos = connectedNanos;
     }
 
-    public void arrived(long nowNanos) {
+    /** @param behindOthers whether earlier bytes have yet to be dealt with */
+    public void arrived(long nowNanos, boolean behindOthers) {
+        if (!behindOthers && millisInDoubt(nowNanos) == 0) {
+            startOfLastSilence = null;
+        }
         if (nowNanos - lastArrivalNanos > SILENCE_NANOS) {
             doubtEndsNanos = nowNanos + DOUBT_NANOS;
+            startOfLastSilence = startOfLastSilence == null ? lastArrivalNanos : startOfLastSilence;
         }
         lastArrivalNanos = nowNanos;
+    }
+
+    /** Null once all that came after it has been dealt with. */
+    public @Nullable Long startOfLastSilence() {
+        return startOfLastSilence;
     }
 
     public int millisInDoubt(long nowNanos) {

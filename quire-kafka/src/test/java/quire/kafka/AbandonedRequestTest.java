@@ -5,9 +5,9 @@ import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.produce;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +18,8 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -108,21 +110,53 @@ class AbandonedRequestTest {
     @Test
     void aPurgeAfterASilenceIsNotMadeIfItsHangUpCouldBeStuckBehindWrites() throws InterruptedException {
         write("newer");
-        try (var first = new RawClient(node.port)) {
-            first.ping();
-            byte[] purge = first.frame(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK), 2);
-            byte[] writes = first.frame(produce(ORDERS, 0, batch("x".repeat(20_000))), PRODUCE_BY_NAME);
-            Thread.sleep(1100);
 
-            first.write(ByteBuffer.allocate(purge.length + writes.length)
-                    .put(purge)
-                    .put(writes)
-                    .array());
+        sendAheadOfWritesAfterASilence(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK));
 
-            assertThat(first.isClosedByServer()).isTrue();
-        }
-
+        client.receive(DeleteRecordsResponseData.class);
+        client.receive(ProduceResponseData.class);
         assertThat(startOffset()).isZero();
+    }
+
+    @Test
+    void norIsOneThatASlowRequestHoldsUpForLongerThanTheWait() throws InterruptedException {
+        write("newer");
+        node.broker.synced = new CompletableFuture<>();
+
+        sendAheadOfWritesAfterASilence(
+                new MetadataRequestData().setTopics(null), deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK));
+        Thread.sleep(400);
+        node.broker.synced.complete(true);
+
+        client.receive(MetadataResponseData.class);
+        client.receive(DeleteRecordsResponseData.class);
+        client.receive(ProduceResponseData.class);
+        assertThat(startOffset()).isZero();
+    }
+
+    @Test
+    void aClientThatIsStillThereHasItsCommandAndItsWritesCarriedOut() throws InterruptedException {
+        node.broker.createTopic("shop.old", 1);
+
+        sendAheadOfWritesAfterASilence(
+                new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setName("shop.old"))));
+
+        assertThat(client.receive(DeleteTopicsResponseData.class).responses())
+                .allMatch(topic -> topic.errorCode() == 0);
+        client.receive(ProduceResponseData.class);
+        assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
+    }
+
+    private void sendAheadOfWritesAfterASilence(ApiMessage... requests) throws InterruptedException {
+        client.ping();
+        var bytes = new ByteArrayOutputStream();
+        for (ApiMessage request : requests) {
+            bytes.writeBytes(
+                    client.frame(request, ApiKeys.forId(request.apiKey()).latestVersion(false)));
+        }
+        bytes.writeBytes(client.frame(produce(ORDERS, 0, batch("x".repeat(20_000))), PRODUCE_BY_NAME));
+        Thread.sleep(1100);
+        client.write(bytes.toByteArray());
     }
 
     /** On the node's own loop, so that it comes within the wait however slow this machine is. */

@@ -51,7 +51,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         long now = System.nanoTime();
-        lateBytes.arrived(now);
+        lateBytes.arrived(now, false);
         int waitMillis = request.method().equals(HttpMethod.POST) ? lateBytes.millisInDoubt(now) : 0;
         if (waitMillis == 0) {
             serve(context, request);

@@ -142,7 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             bytes.release();
             return;
         }
-        lateBytes.arrived(System.nanoTime());
+        lateBytes.arrived(System.nanoTime(), inbox.size() > 0);
         if (inbox.size() == 0) {
             waitingSinceSeconds = loop.seconds();
         } else if (!intake.holdsOverdraftThatOthersAwait()) {
@@ -183,8 +183,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel.isActive();
     }
 
-    Presence presence() {
-        return new SocketPresence(channel);
+    /** For the request that is about to start. */
+    Presence presence(Route route) {
+        Presence socket = new SocketPresence(channel);
+        if (!route.doesHarmLate()
+                || inbox.size() < EARNEST_BYTES
+                || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)
+                || !inbox.holds(ApiKeys.PRODUCE.id)) {
+            return socket;
+        }
+        // We have stopped reading, and a hang-up can be stuck behind the writes. So the request may be as old as the
+        // silence.
+        // The controller can tell whether that matters to a command. For a trim, nobody can.
+        return route.key() == ApiKeys.DELETE_RECORDS
+                ? () -> Presence.GONE
+                : () -> Math.max(socket.silentMillis(), (System.nanoTime() - silentFrom) / 1_000_000);
     }
 
     Share share() {
@@ -299,10 +312,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean awaitsHangUp(Lane lane) {
         int waitMillis = lane.route.doesHarmLate() ? lateBytes.millisInDoubt(System.nanoTime()) : 0;
-        if (waitMillis > 0 && inbox.size() >= EARNEST_BYTES && inbox.holds(ApiKeys.PRODUCE.id)) {
-            // We have stopped reading, and writes can fill the socket. A client that is still there can ask again.
-            drop("its hang-up could be stuck behind its writes");
-        } else if (waitMillis > 0) {
+        if (waitMillis > 0) {
             loop.alarms().set(throttleAlarm, waitMillis);
         }
         return waitMillis > 0;

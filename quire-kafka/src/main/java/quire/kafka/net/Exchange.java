@@ -20,6 +20,7 @@ import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.Screen;
+import quire.model.Presence;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class Exchange {
@@ -34,6 +35,7 @@ public final class Exchange {
     private final Demand demand;
     private final RequestMemory.Reservation memory;
     private final Share share;
+    private final Presence presence;
     /** What its own charge left its tenant owing. */
     private final int admittedDebtMillis;
 
@@ -49,6 +51,7 @@ public final class Exchange {
         this.demand = demand;
         this.memory = memory;
         share = connection.share();
+        presence = connection.presence(lane.route);
         admittedDebtMillis = allowance().chargeRequest(header.apiKey(), demand.frameBytes(), demand.items());
     }
 
@@ -111,7 +114,7 @@ public final class Exchange {
                 background,
                 allowance(),
                 connection::isConnected,
-                connection.presence(),
+                presence,
                 connection.software,
                 connection.standsIn);
     }
