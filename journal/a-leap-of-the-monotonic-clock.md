@@ -4,9 +4,11 @@
 
 **Cause.** [A journal's time](journal-time.md) ignores the wall clock, but believed the monotonic one, which a faulty hypervisor can make leap. The simulator's clocks never leapt.
 
-**Fix.** Journals get their time from `SteadyClock`, which counts at most a minute between two ticks of the engine. A node ticks ten times a second even when idle, so no honest step is lost.
+**Fix.** Journals get their time from `SteadyClock`, which counts at most a second between two ticks of the engine. A node ticks ten times a second even when idle, so no honest step is lost.
 
-**Cost.** If a node is paused for over a minute and then leads without having heard another leader, messages are kept longer by the rest of the pause. A leap can still take a message up to a minute early,
+A first version allowed a minute, and a tester of it lost a message of 8 s from a topic that keeps them for 55.
+
+**Cost.** If a node is paused for over a second and then leads without having heard another leader, messages are kept longer by the rest of the pause. A leap can still take a message up to a second early,
 and a clock that runs fast all the time is still believed.
 
 **Test.** `ClockLeapTest`.

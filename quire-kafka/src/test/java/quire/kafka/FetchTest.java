@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -57,15 +58,22 @@ class FetchTest {
         assertThat(values(reply())).containsExactly("paid");
     }
 
-    @Test
-    void aFetchThatMayNotWaitForMessagesStillWaitsForMemoryToReadThem() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFetchThatMayNotWaitForMessagesStillWaitsForMemoryToReadThem(boolean becauseARequestIsBehindIt) {
         write(producer, ORDERS, 0, batch("paid"));
         node.broker.readsFromDisk = true;
         node.broker.diskTurn = new CompletableFuture<>();
         var crowd = Stream.generate(() -> new RawClient(node.port)).limit(8).toList();
         crowd.forEach(RawClient::ping);
 
-        crowd.forEach(each -> each.send(fetch(topic, 0).setMaxWaitMs(0)));
+        if (becauseARequestIsBehindIt) {
+            crowd.forEach(each -> each.send(fetch(topic, 0)));
+            crowd.forEach(each -> each.send(new ApiVersionsRequestData(), 3));
+        } else {
+            crowd.forEach(each -> each.send(fetch(topic, 0).setMaxWaitMs(0)));
+        }
+        consumer.ping();
         consumer.ping();
         node.broker.diskTurn.complete(true);
 

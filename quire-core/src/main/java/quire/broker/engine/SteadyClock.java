@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * hypervisor. That can't be told from a pause, so only the start of a long gap between ticks counts.
  */
 final class SteadyClock {
-    private static final long LONGEST_STEP_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record Reading(long hostNanos, long steadyNanos) {
         long at(long laterHostNanos) {

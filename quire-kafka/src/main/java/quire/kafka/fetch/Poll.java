@@ -65,7 +65,7 @@ final class Poll implements Runnable {
     /** Waiting any longer would be wrong. */
     private boolean due;
     /** It may not wait for new messages, but does for memory to read those that there are. */
-    private final boolean immediate;
+    private boolean immediate;
 
     /** @param keepCursors false if the node can't spare the memory to keep them after this request */
     Poll(
@@ -122,7 +122,14 @@ final class Poll implements Runnable {
     void hurry() {
         if (!hurried) {
             hurried = true;
-            loop.execute(this::expire);
+            loop.execute(this::stopWaitingForMessages);
+        }
+    }
+
+    private void stopWaitingForMessages() {
+        immediate = true;
+        if (state == State.PARKED) {
+            look();
         }
     }
 
@@ -210,9 +217,7 @@ final class Poll implements Runnable {
     private void waitForMemory() {
         if (placeInLine == null) {
             placeInLine = this::onMemory;
-            if (!hurried) {
-                setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
-            }
+            setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
         }
         exchange.replies().joinLine(placeInLine);
         become(State.PARKED);

@@ -4,7 +4,9 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quire.model.Topic;
 
 /** A node's monotonic clock leaps further than the topic's retention. */
 class ClockLeapTest extends OneJournalStory {
@@ -16,6 +18,17 @@ class ClockLeapTest extends OneJournalStory {
         cluster.runFor(ofSeconds(30));
 
         assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void notEvenFromATopicThatKeepsThemForSeconds() {
+        var brief = cluster.createPartitionOn("brief", Map.of(Topic.RETENTION_MS, "20000"), orders.replicas());
+        brief.produce("paid").awaitAcknowledged();
+
+        brief.leader().leapClock(ofDays(8));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(brief.consumeAll()).containsExactly("paid");
     }
 
     @Test
