@@ -45,7 +45,7 @@ final class PieceClient {
         final CompletableFuture<PieceAnswer> result = new CompletableFuture<>();
         final Set<Integer> asked = new TreeSet<>();
         final Set<Integer> refusers = new TreeSet<>();
-        /** Those that say that they have answered, and since when there have been two. */
+        /** Those that say that they have answered, and since when there have been two, or one twice beside a mute one. */
         final Set<Integer> senders = new TreeSet<>();
 
         long sentTwiceTick = Long.MAX_VALUE;
@@ -160,12 +160,18 @@ final class PieceClient {
     }
 
     void onBatchesSent(int from, long id) {
-        if (calls.get(id) instanceof Call call
-                && call.asked.contains(from)
-                && call.senders.add(from)
-                && call.senders.size() == 2) {
-            call.sentTwiceTick = tick;
+        if (calls.get(id) instanceof Call call && call.asked.contains(from)) {
+            boolean again = !call.senders.add(from);
+            if (call.senders.size() > 1 || (again && anotherIsMute(call, from))) {
+                call.sentTwiceTick = Math.min(call.sentTwiceTick, tick);
+            }
         }
+    }
+
+    /** It is running, so our query may be stuck behind a large packet of our own. */
+    private boolean anotherIsMute(Call call, int sender) {
+        return candidates(call).stream()
+                .anyMatch(node -> node != sender && !selector.isSelf(node) && call.asked.contains(node));
     }
 
     /** The pieces whose batches two replicas have sent in vain while no others came either, which puts the fault in this node's links. */

@@ -354,6 +354,25 @@ class HistoryReadTest extends RemotePieceStory {
         awaitFailure(lost);
     }
 
+    /** Its own large packets have blocked its connections to the others. */
+    @Test
+    void soDoesOneWhoseQueriesReachOnlyOneReplica() {
+        List<String> written = leaveBehind(10);
+        SimulatedNode leader = orders.leader();
+        int reached = chosenReplica().id();
+        cluster.network().loseLargeMessages(leader, true);
+        cluster.network()
+                .hold(sent -> sent.from() == leader.id()
+                        && sent.to() != reached
+                        && sent.message() instanceof HistoryMessage.PieceQuery);
+
+        var lost = read(0, 1 << 20);
+        cluster.runUntil(() -> orders.leader() != leader, ofSeconds(7));
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+        awaitFailure(lost);
+    }
+
     @Test
     void leadersDoNotKeepResigningIfEveryNodeGetsItsBatchesLate() {
         leaveBehind(10);
