@@ -299,6 +299,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-departed-shard-counts-a-moment-longer](a-departed-shard-counts-a-moment-longer.md): groups that had gone to another node still counted against their tenant
 - [a-java-member-repeats-an-old-commit](a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-late-commit-hides-a-loss](a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
+- [a-late-commit-after-a-rejoin](a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
+- [a-recall-long-after-a-loss](a-recall-long-after-a-loss.md): that rule recalled members of moved partitions for ever; now a commit says which losses it came after
+- [the-seek-took-a-commits-epoch](the-seek-took-a-commits-epoch.md): `--back-only` rewrote commits that it didn't move, which hid the loss
 - [a-hang-up-read-byte-by-byte](a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
 - [the-idle-check-looked-late](the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
 - [a-blank-node-joins-whoever-dials](a-blank-node-joins-whoever-dials.md): an empty node at another cluster's old address joined that one

@@ -15,15 +15,17 @@ A tool with another name has the group read the new messages, which is the safe 
 **Tests.** `LostOffsetsTest.orCommitsLate…` and the three after it, and `.aMemberThatNeverGivesUpItsPartitionsGoesBackToo`. On real nodes, Java's eager, cooperative and newer members and one that assigns itself partitions now read all 280.
 The simulator has no groups, and the fault test accepts no loss, so neither could see it.
 
-**Cost.** Nothing until a loss is accepted, and nothing for commits with epochs. Then each such member loses its partitions once, and reads again what it has read since the loss began: 560 messages for 280 in that run. If it ends at the same offset, that is a repeat, so each restart reads them again until the partition has a newer message. A commit during that moment fails, as in any eviction, and with
-`auto.offset.reset=none` it gets `LogTruncationException` a second time. A partition that has moved may have lost messages at any change of leader, so there it can recur when both its leader and the group's coordinator have changed.
+**Cost.** Nothing until a loss is accepted, and nothing for commits with epochs. Then each such member loses its partitions once, and reads again what it has read since the loss began: 560 messages for 280 in that run. If it ends at the same offset, that is a repeat, so each restart reads them again until the partition has a newer message. A commit during that moment fails, as in any eviction. **So an application that commits in `onPartitionsRevoked`, which the default `onPartitionsLost` calls, gets `CommitFailedException` out of `poll()`**, and ends unless it catches that. A plain `commitSync` can get it too. Before, they ran on, and their successors skipped. With
+`auto.offset.reset=none` it gets `LogTruncationException` a second time. A partition that has moved may have lost messages at any change of leader, so there it can happen [once for a loss elsewhere](a-recall-long-after-a-loss.md).
 
-**Not chosen.** Refusing Java's commit, as for other clients, would throw at the application. And the application would commit the same offset after rejoining, when it would look new.
+**Not chosen.** Refusing Java's commit, as for other clients, would throw at every application. And the application would commit the same offset after rejoining, when it would look new.
 
 ## What is left
 
 A consumer that assigns itself partitions, and commits late a *different* offset (`orAssignsItselfPartitionsAndCommitsLate`, expected to fail). Take two that had committed 3 when the partition went back to 2. One had polled up to 5 before the loss,
 and the other has since read the new messages up to 5. Both send the same commit. A member can be made to settle the doubt within seconds, but these can't, so keeping the age would keep it for as long as the second runs.
 Its next start would then go back weeks, and after any loss so would every such consumer of a moved partition, to its last change of leader.
+
+A member that commits late after it has rejoined, once new messages have reached that offset: [see there](a-late-commit-after-a-rejoin.md).
 
 A member that had never committed has no age to keep: [see there](consumers-without-epochs-after-a-loss.md).

@@ -57,7 +57,9 @@ final class GroupSeekCommand extends AdminVerb {
 
     @Override
     void run(Admin admin) throws InterruptedException {
-        Map<TopicPartition, Long> committed = Offsets.committed(admin, group);
+        Map<TopicPartition, OffsetAndMetadata> commits =
+                await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+        Map<TopicPartition, Long> committed = Offsets.of(commits);
         var moves = new ArrayList<Move>();
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
         var table = new Table("TOPIC", "PARTITION", "FROM", "TO");
@@ -70,10 +72,18 @@ final class GroupSeekCommand extends AdminVerb {
         }
         targets.forEach((at, offset) -> {
             moves.add(new Move(at.topic(), at.partition(), committed.get(at), offset));
-            offsets.put(at, new OffsetAndMetadata(offset));
+            // Without its epoch, a commit would count as from after a loss, and the group would skip what took the lost
+            // offsets.
+            if (!backOnly || !(commits.get(at) instanceof OffsetAndMetadata commit)) {
+                offsets.put(at, new OffsetAndMetadata(offset));
+            } else if (offset < commit.offset()) {
+                offsets.put(at, new OffsetAndMetadata(offset, commit.leaderEpoch(), ""));
+            }
             table.row(at.topic(), at.partition(), Objects.toString(committed.get(at), ""), offset);
         });
-        if (!dryRun) {
+        if (!dryRun && offsets.isEmpty()) {
+            requireNoMembers(admin);
+        } else if (!dryRun) {
             try {
                 await(admin.alterConsumerGroupOffsets(group, offsets).all());
             } catch (UnknownMemberIdException e) {
@@ -81,6 +91,14 @@ final class GroupSeekCommand extends AdminVerb {
             }
         }
         output.print(moves, () -> table + (dryRun ? "\nNothing was changed." : ""));
+    }
+
+    /** They may be beyond their commits, so the operator mustn't hear that there was nothing to move. */
+    private void requireNoMembers(Admin admin) throws InterruptedException {
+        if (await(admin.describeConsumerGroups(List.of(group)).all()).values().stream()
+                .anyMatch(found -> !found.members().isEmpty())) {
+            throw GroupCommand.stillActive(group);
+        }
     }
 
     private Set<TopicPartition> partitions(Admin admin, Set<TopicPartition> committed) throws InterruptedException {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /** Offsets of partitions from many topics, in the order that people read them. */
@@ -19,9 +20,12 @@ final class Offsets {
     private Offsets() {}
 
     static Map<TopicPartition, Long> committed(Admin admin, String group) throws InterruptedException {
+        return of(await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+    }
+
+    static Map<TopicPartition, Long> of(Map<TopicPartition, OffsetAndMetadata> commits) {
         Map<TopicPartition, Long> offsets = new TreeMap<>(ORDER);
-        await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-                .forEach((partition, committed) -> offsets.put(partition, committed.offset()));
+        commits.forEach((partition, committed) -> offsets.put(partition, committed.offset()));
         return offsets;
     }
 

@@ -62,7 +62,7 @@ public final class Groups implements AutoCloseable {
         handlers = Stream.of(
                         List.of(
                                 new FindCoordinatorApi(broker, frontDoor).handler(),
-                                new OffsetCommitApi(broker, coordinator).handler(),
+                                new OffsetCommitApi(broker, coordinator, lostOffsets).handler(),
                                 new OffsetFetchApi(broker, coordinator, lostOffsets).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
                         new MembershipApis(broker, coordinator).handlers(),

@@ -209,6 +209,42 @@ class LostOffsetsTest {
         assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
     }
 
+    /** Rejoining drops the client's positions, but not the work that its application has under way. */
+    @Test
+    void orCommitsBeyondThePartitionsEndAfterItHasRejoined() {
+        JoinGroupResponseData member = rejoinedJavaMember();
+
+        assertThat(commitAs(member, 13)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedOffset()).isEqualTo(13);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void orWhileNoLeaderSaysWhereItEnds() {
+        JoinGroupResponseData member = rejoinedJavaMember();
+        node.broker.setLeader(journal, OTHER_NODE);
+
+        assertThat(commitAs(member, 8)).isEqualTo(Errors.NONE);
+        assertThat(fetched().committedOffset()).isEqualTo(8);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its commit is just like that of one that has read the new messages",
+            withExceptions = AssertionError.class)
+    void orHasRejoinedAndCommitsLateOnceNewMessagesHaveReachedItsOffset() {
+        JoinGroupResponseData member = rejoinedJavaMember();
+
+        commitAs(member, 5);
+
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void orLeavesOutOnlyTheEpochOfItsLastCommit(int before) {
@@ -310,6 +346,40 @@ class LostOffsetsTest {
 
         assertThat(commitAs(member, 12)).isEqualTo(Errors.ILLEGAL_GENERATION);
         assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    @Test
+    void aCommitFromAfterTheLastLossHasNobodyRecalledThoughLeaderAndCoordinatorChange() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        acceptLossElsewhere(9);
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 1)).isEqualTo(Errors.NONE);
+
+        node.broker.finishMove(node.broker.beginMove(topic, partition, journal));
+        for (int offset = 2; offset < 5; offset++) {
+            node.broker.setLeader(journal, InMemoryBroker.NODE);
+            node.failOver();
+            assertThat(commitAs(member, offset)).isEqualTo(Errors.NONE);
+            assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+        }
+
+        goOnFromTwoMessages(node);
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        assertThat(heartbeat(member)).as("after the next loss").isEqualTo(Errors.ILLEGAL_GENERATION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 4096})
+    void itsMetadataReadsBackAsItWasGiven(int length) {
+        acceptLossElsewhere(9);
+        for (String metadata : List.of("m".repeat(length), "own\0losses:" + length)) {
+            for (int leaderEpoch : List.of(-1, epoch)) {
+                var request = request(1, leaderEpoch);
+                request.topics().getFirst().partitions().getFirst().setCommittedMetadata(metadata);
+                node.commit(request, 9);
+                assertThat(fetched().metadata()).isEqualTo(metadata);
+            }
+        }
     }
 
     @Test
@@ -432,6 +502,19 @@ class LostOffsetsTest {
         commit(12, -1);
 
         assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    private void acceptLossElsewhere(long version) {
+        node.broker.change(
+                new Change.PutAudit(PieceAudit.NONE.restartedIn(version).ended()));
+    }
+
+    private JoinGroupResponseData rejoinedJavaMember() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 3)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+        return join(member.memberId());
     }
 
     private JoinGroupResponseData refusedMember() {

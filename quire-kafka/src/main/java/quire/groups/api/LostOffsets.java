@@ -63,6 +63,9 @@ public final class LostOffsets {
         for (var offsets : group.topics()) {
             for (var commit : offsets.partitions()) {
                 commit.setCommittedLeaderEpoch(LossMarks.toShow(commit.committedLeaderEpoch()));
+                if (commit.metadata() instanceof String stored) {
+                    commit.setMetadata(LossStamps.toShow(stored));
+                }
             }
         }
         return group;
@@ -96,7 +99,7 @@ public final class LostOffsets {
 
     private CompletableFuture<Doubt> settle(Doubt doubt) {
         OffsetFetchResponsePartitions commit = doubt.commit();
-        return endOf(doubt)
+        return endOf(doubt.topic(), commit.partitionIndex(), doubt.leader(), doubt.epoch())
                 .exceptionallyCompose(_ -> Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
                 .thenApply(end -> {
                     if (end.offset() < commit.committedOffset()) {
@@ -109,11 +112,21 @@ public final class LostOffsets {
                 });
     }
 
-    private CompletableFuture<EpochEnd> endOf(Doubt doubt) {
-        long number = doubt.topic().number();
-        var partition = PartitionRef.named(doubt.topic().name(), doubt.commit().partitionIndex());
-        int epoch = doubt.epoch();
-        if (doubt.leader() == broker.nodeId() || doubt.leader() == JournalRow.NOBODY) {
+    /** Whether the partition's leader says that it reached this offset by the end of this epoch. False if it doesn't answer. */
+    CompletableFuture<Boolean> reaches(Topic topic, int index, int epoch, long offset) {
+        int leader = directory
+                .topology()
+                .journal(directory.catalog().routeOf(topic, index).journal())
+                .leader();
+        return endOf(topic, index, leader, epoch)
+                .thenApply(end -> end.offset() >= offset)
+                .exceptionally(_ -> false);
+    }
+
+    private CompletableFuture<EpochEnd> endOf(Topic topic, int index, int leader, int epoch) {
+        long number = topic.number();
+        var partition = PartitionRef.named(topic.name(), index);
+        if (leader == broker.nodeId() || leader == JournalRow.NOBODY) {
             return search(number, partition, epoch);
         }
         byte[] question = new ByteWriter()
@@ -123,7 +136,7 @@ public final class LostOffsets {
                 .int32(partition.index())
                 .int32(epoch)
                 .toArray();
-        return broker.askFrontEnd(doubt.leader(), question).thenApply(answer -> {
+        return broker.askFrontEnd(leader, question).thenApply(answer -> {
             var in = new ByteReader(answer.orElseThrow());
             return new EpochEnd(in.int32(), in.int64());
         });

@@ -15,6 +15,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import quire.broker.Broker;
+import quire.groups.api.OldMarks.Unproven;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.coordinator.Futures;
 import quire.groups.coordinator.GroupTurn;
@@ -33,10 +34,12 @@ public final class OffsetCommitApi {
 
     private final Broker broker;
     private final Coordinator coordinator;
+    private final LostOffsets lostOffsets;
 
     private record Unknown(TopicRef topic, int partition) {}
 
-    public OffsetCommitApi(Broker broker, Coordinator coordinator) {
+    public OffsetCommitApi(Broker broker, Coordinator coordinator, LostOffsets lostOffsets) {
+        this.lostOffsets = lostOffsets;
         this.broker = broker;
         this.coordinator = coordinator;
     }
@@ -77,17 +80,64 @@ public final class OffsetCommitApi {
 
     private CompletableFuture<OffsetCommitResponseData> commitPiece(
             RequestContext context, OffsetCommitRequestData piece, Consumer<GroupTurn> first) {
+        List<Unproven> unproven = new ArrayList<>();
         return coordinator
                 .ask(
                         context.caller(),
                         piece.groupId(),
                         turn -> {
                             first.accept(turn);
-                            return commitKnown(turn, context, piece);
+                            return commitKnown(turn, context, piece, unproven);
                         },
                         OffsetCommitApi::isBackedByWrite)
-                .thenApply(Commit::response)
+                .thenCompose(commit -> unproven.isEmpty()
+                        ? CompletableFuture.completedFuture(commit.response())
+                        : renewMarks(context, piece, unproven).handle((_, _) -> commit.response()))
                 .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure)));
+    }
+
+    /**
+     * An offset beyond its partition's end can't be of new messages, so only the others lose their old marks. That is a second
+     * write, since a commit that waited for a leader could be overtaken. If it fails, the old marks stay, which skips nothing.
+     */
+    private CompletableFuture<Commit> renewMarks(
+            RequestContext context, OffsetCommitRequestData piece, List<Unproven> unproven) {
+        return CompletableFuture.completedFuture(unproven)
+                .thenComposeAsync(_ -> Futures.each(context, unproven, this::isReached), context.executor())
+                .thenCompose(reached -> coordinator.ask(
+                        context.caller(),
+                        piece.groupId(),
+                        turn -> {
+                            OffsetCommitRequestData again = piece.duplicate().setTopics(new ArrayList<>());
+                            for (int i = 0; i < unproven.size(); i++) {
+                                Unproven each = unproven.get(i);
+                                if (reached.get(i) && each.isStillStored(turn)) {
+                                    again.topics()
+                                            .add(new OffsetCommitRequestTopic()
+                                                    .setName(each.topic().name())
+                                                    .setTopicId(TopicIds.of(each.topic()))
+                                                    .setPartitions(List.of(each.fresh())));
+                                }
+                            }
+                            return commitAny(turn, context, again);
+                        },
+                        OffsetCommitApi::isBackedByWrite));
+    }
+
+    private CompletableFuture<Boolean> isReached(Unproven commit) {
+        return lostOffsets.reaches(
+                commit.topic(),
+                commit.fresh().partitionIndex(),
+                LossMarks.epochOf(commit.fresh().committedLeaderEpoch()),
+                commit.fresh().committedOffset());
+    }
+
+    /** The library would make a group even for a commit of nothing. */
+    private static CompletableFuture<Commit> commitAny(
+            GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
+        return request.topics().isEmpty()
+                ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
+                : turn.commit(context, request);
     }
 
     /**
@@ -95,15 +145,12 @@ public final class OffsetCommitApi {
      * fall behind one to the next topic of that name, and replace it.
      */
     private CompletableFuture<Commit> commitKnown(
-            GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
+            GroupTurn turn, RequestContext context, OffsetCommitRequestData request, List<Unproven> unproven) {
         List<Unknown> unknown = new ArrayList<>();
         OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
         turn.admission().commit(known);
-        new OldMarks(broker.cluster(), turn, context, known).keep();
-        // The library would make a group even for a commit of nothing.
-        CompletableFuture<Commit> committed = known.topics().isEmpty()
-                ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
-                : turn.commit(context, known);
+        unproven.addAll(new OldMarks(broker.cluster(), turn, context, known).keep());
+        CompletableFuture<Commit> committed = commitAny(turn, context, known);
         return unknown.isEmpty()
                 ? committed
                 : committed.thenCombineAsync(

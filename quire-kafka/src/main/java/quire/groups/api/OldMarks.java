@@ -1,5 +1,8 @@
 package quire.groups.api;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -18,32 +21,71 @@ import quire.model.Topic;
  * sent to do. That can have messages read twice, but none skipped.
  */
 record OldMarks(ClusterState cluster, GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
-    /** Changes the request's marks, or throws if the member has to rejoin first. */
-    void keep() {
+    /**
+     * A commit that has kept an old mark only until its partition is known to reach its offset.
+     *
+     * @param fresh as it is to be stored then
+     */
+    record Unproven(Topic topic, OffsetCommitRequestPartition kept, OffsetCommitRequestPartition fresh) {
+        boolean isStillStored(GroupTurn turn) {
+            return turn.storedOffset(topic.name(), kept.partitionIndex()) instanceof OffsetAndMetadata stored
+                    && stored.topicId.equals(TopicIds.of(topic))
+                    && stored.committedOffset == kept.committedOffset()
+                    && markOf(stored) == kept.committedLeaderEpoch()
+                    && stored.metadata.equals(Objects.requireNonNullElse(kept.committedMetadata(), ""));
+        }
+    }
+
+    /** Changes the request's marks and stamps, or throws if the member has to rejoin first. */
+    List<Unproven> keep() {
+        List<Unproven> unproven = new ArrayList<>();
         for (OffsetCommitRequestTopic asked : request.topics()) {
             for (var commit : asked.partitions()) {
                 if (commit.committedLeaderEpoch() < LossMarks.NO_EPOCH
                         && cluster.catalog().topic(asked.name()) instanceof Topic topic
-                        && TopicIds.of(topic).equals(asked.topicId())
-                        && turn.storedOffset(asked.name(), commit.partitionIndex()) instanceof OffsetAndMetadata stored
-                        && stored.topicId.equals(asked.topicId())
-                        && isNoNewer(commit, stored, cluster.catalog().routeOf(topic, commit.partitionIndex()))) {
-                    commit.setCommittedLeaderEpoch(LossMarks.of(
-                            LossMarks.toShow(commit.committedLeaderEpoch()), LossMarks.epochOf(markOf(stored))));
+                        && TopicIds.of(topic).equals(asked.topicId())) {
+                    keep(topic, commit, unproven);
+                } else {
+                    stamp(commit, 0);
                 }
             }
         }
+        return unproven;
     }
 
-    private boolean isNoNewer(OffsetCommitRequestPartition commit, OffsetAndMetadata stored, Route route) {
-        boolean repeats = stored.committedOffset == commit.committedOffset();
-        long losses = LossMarks.mayBeFromBeforeALoss(markOf(stored), cluster, route) ? LossMarks.ofAll(cluster) : 0;
-        if (losses == 0) {
+    private void keep(Topic topic, OffsetCommitRequestPartition commit, List<Unproven> unproven) {
+        long losses = LossMarks.ofAll(cluster);
+        // Until the audit ends, it may yet cut the partition back.
+        long after = cluster.audit().isUnderWay() ? 0 : losses;
+        OffsetAndMetadata stored = turn.storedOffset(topic.name(), commit.partitionIndex());
+        if (stored == null || !stored.topicId.equals(TopicIds.of(topic))) {
+            stamp(commit, after);
+        } else if (!isInDoubt(stored, cluster.catalog().routeOf(topic, commit.partitionIndex()), losses)) {
             // A new leader is no reason to write a repeat.
-            return repeats && markOf(stored) < LossMarks.NO_EPOCH;
+            if (stored.committedOffset == commit.committedOffset() && markOf(stored) < LossMarks.NO_EPOCH) {
+                keepMark(commit, stored);
+            }
+            stamp(commit, after);
+        } else if (isNoNewer(commit, stored, losses)) {
+            stamp(keepMark(commit, stored), 0);
+        } else if (request.memberId().isEmpty()) {
+            stamp(commit, after);
+        } else {
+            // Rejoining drops the client's positions, but not its application's unfinished work.
+            unproven.add(new Unproven(topic, commit, stamp(commit.duplicate(), after)));
+            stamp(keepMark(commit, stored), 0);
         }
+    }
+
+    private boolean isInDoubt(OffsetAndMetadata stored, Route route, long losses) {
+        return losses != 0
+                && LossMarks.mayBeFromBeforeALoss(markOf(stored), cluster, route)
+                && !LossStamps.isAfter(stored.metadata, losses);
+    }
+
+    private boolean isNoNewer(OffsetCommitRequestPartition commit, OffsetAndMetadata stored, long losses) {
         boolean goesBackByItself = LostOffsets.asksByItself(context);
-        if (repeats && goesBackByItself) {
+        if (stored.committedOffset == commit.committedOffset() && goesBackByItself) {
             // The client corrects its position, but not the offsets that its application keeps.
             return !isOperatorsTool();
         }
@@ -55,6 +97,16 @@ record OldMarks(ClusterState cluster, GroupTurn turn, RequestContext context, Of
             throw Errors.ILLEGAL_GENERATION.exception();
         }
         return true;
+    }
+
+    private static OffsetCommitRequestPartition keepMark(
+            OffsetCommitRequestPartition commit, OffsetAndMetadata stored) {
+        return commit.setCommittedLeaderEpoch(
+                LossMarks.of(LossMarks.toShow(commit.committedLeaderEpoch()), LossMarks.epochOf(markOf(stored))));
+    }
+
+    private static OffsetCommitRequestPartition stamp(OffsetCommitRequestPartition commit, long losses) {
+        return commit.setCommittedMetadata(LossStamps.stamp(commit.committedMetadata(), losses));
     }
 
     /** Nothing but its name tells a reset from the commit of a consumer that assigns itself partitions. */

@@ -8,9 +8,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -76,6 +80,8 @@ class ToolsTest {
             assertThat(take(3, consumer)).containsExactly("c", "d", "e");
             assertThat(quire("group list shop.").checked()).containsPattern("shop.billing +consumer +stable");
             assertThat(quire("group seek shop.billing --to start").err()).contains("has members");
+            assertThat(quire("group seek shop.billing --to end --back-only").err())
+                    .contains("has members");
             assertThat(quire("group delete shop.billing").err()).contains("has members");
         }
 
@@ -104,6 +110,30 @@ class ToolsTest {
                 .containsPattern("mill.ahead +0 +5 +6 ")
                 .containsPattern("mill.behind +0 +2 +5 ")
                 .containsPattern("mill.unread +0 +0 +5 ");
+    }
+
+    /** By its epoch a commit is found to lie beyond a loss, however late the time that the operator gives. */
+    @Test
+    void norDoesItTakeACommitsEpochAway() throws Exception {
+        topicWithFiveMessages("kiln.t");
+        var partition = new TopicPartition("kiln.t", 0);
+        var commit = new OffsetAndMetadata(4, Optional.of(1), "its own");
+        Admin admin = CLUSTER.admin();
+        admin.alterConsumerGroupOffsets("kiln.g", Map.of(partition, commit))
+                .all()
+                .get();
+
+        quire("group seek kiln.g --to 2100-01-01T00:00:00Z --back-only").checked();
+        assertThat(admin.listConsumerGroupOffsets("kiln.g")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .containsEntry(partition, commit);
+
+        quire("group seek kiln.g --to 3 --back-only").checked();
+        assertThat(admin.listConsumerGroupOffsets("kiln.g")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .containsEntry(partition, new OffsetAndMetadata(3, Optional.of(1), ""));
     }
 
     /** Each would otherwise keep trying, and end with a timeout instead of this message. */
