@@ -318,3 +318,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [closes-stall-a-healthy-journal](closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away
 - [a-deleted-topic-is-still-read](a-deleted-topic-is-still-read.md): open; a leader that had not heard served a topic whose deletion was confirmed
 - [a-leader-whose-queries-reach-one-replica](a-leader-whose-queries-reach-one-replica.md): it lost large packets, and stayed
+- [a-deleted-topic-is-still-read](a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed

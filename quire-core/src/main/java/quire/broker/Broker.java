@@ -96,6 +96,10 @@ public interface Broker {
         return administer(commands, timeoutMillis, Presence.CERTAIN);
     }
 
+    /** As {@link #administer}, but a deletion succeeds only once no leader can serve its topic any more. */
+    CompletableFuture<List<AdminResult>> deleteTopics(
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, Presence presence);
+
     /** True once {@link #cluster} has all that was committed before the call; false if no controller said so in time. */
     CompletableFuture<Boolean> sync();
 

@@ -154,4 +154,10 @@ public sealed interface ControlMessage extends Message {
 
     /** Lets a node find out whether it hears anybody, when it hears no controller, or a peer whose connection broke. */
     record Knock(boolean answer) implements ControlMessage {}
+
+    /** From a node that is about to confirm a deletion, to each that leads a journal: how much metadata do you have? */
+    record VersionQuery() implements ControlMessage {}
+
+    /** The answer to a {@link VersionQuery}. */
+    record VersionHeld(long version) implements ControlMessage {}
 }

@@ -335,6 +335,12 @@ public final class Messages {
                             .struct(m.upTo(), Bookmark::write)
                             .bool(m.isWhole()),
                     in -> new Recollection(in.struct(CatalogImage.Rows::read), in.struct(Bookmark::read), in.bool()))
+            .add(90, ControlMessage.VersionQuery.class, (_, _) -> {}, _ -> new ControlMessage.VersionQuery())
+            .add(
+                    91,
+                    ControlMessage.VersionHeld.class,
+                    (m, out) -> out.int64(m.version()),
+                    in -> new ControlMessage.VersionHeld(in.int64()))
             .add(43, Knock.class, (m, out) -> out.bool(m.answer()), in -> new Knock(in.bool()))
             .add(
                     44,

@@ -401,6 +401,12 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<List<AdminResult>> deleteTopics(
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, Presence presence) {
+        return administer(List.copyOf(commands), timeoutMillis, presence);
+    }
+
+    @Override
     public CompletableFuture<Boolean> sync() {
         syncsAsked.incrementAndGet();
         if (!learntAtSync.isEmpty()) {

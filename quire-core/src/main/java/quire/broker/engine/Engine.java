@@ -41,6 +41,7 @@ import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.PauseWatch;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
+import quire.broker.metadata.TopicDeletions;
 import quire.broker.read.BacklogReads;
 import quire.broker.replica.GivenUpReplicas;
 import quire.broker.replica.Salvage;
@@ -105,6 +106,7 @@ public final class Engine implements Broker {
     private final GivenUpReplicas givenUp;
     private final MetadataFeed feed;
     private final AdminCalls admin;
+    private final TopicDeletions deletions;
     private final ProducerIds producerIds;
     private final PauseWatch pauses;
     private final SteadyClock clock;
@@ -198,6 +200,7 @@ public final class Engine implements Broker {
         feed = new MetadataFeed(
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine(), host::elapsedNanos);
+        deletions = new TopicDeletions(nodeId(), cluster, admin, messenger);
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
         pauses = new PauseWatch(host::elapsedNanos);
         heartbeat = new HeartbeatResponder(
@@ -263,6 +266,9 @@ public final class Engine implements Broker {
                 feed.onKnockAnswered(from);
                 history.onKnockAnswered(from.node());
             }
+            case ControlMessage.VersionQuery _ ->
+                messenger.send(from.node(), new ControlMessage.VersionHeld(cluster.version()));
+            case ControlMessage.VersionHeld(long version) -> deletions.nodeHas(from.node(), version);
             default -> controller.receive(from, message, status.space());
         }
         scheduler.schedule();
@@ -340,6 +346,7 @@ public final class Engine implements Broker {
         store.withheldFor().forEach(notices::onWait);
         feed.tick();
         admin.tick();
+        deletions.tick();
         producerIds.tick();
         catchUpBudget.tick(store.unflushedBytes());
         backlogReads.tick();
@@ -482,6 +489,12 @@ public final class Engine implements Broker {
     public CompletableFuture<List<AdminResult>> administer(
             List<AdminCommand> commands, long timeoutMillis, Presence presence) {
         return onEngine(result -> admin.call(commands, timeoutMillis, presence, result::complete));
+    }
+
+    @Override
+    public CompletableFuture<List<AdminResult>> deleteTopics(
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, Presence presence) {
+        return onEngine(result -> deletions.delete(commands, timeoutMillis, presence, result::complete));
     }
 
     @Override

@@ -92,8 +92,14 @@ final class Commands {
             return CompletableFuture.completedFuture(null);
         }
         int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
-        return broker.administer(commands, timeout, context.presence())
-                .thenAcceptAsync(this::answer, context.executor());
+        List<AdminCommand.DeleteTopic> deletions = commands.stream()
+                .filter(AdminCommand.DeleteTopic.class::isInstance)
+                .map(AdminCommand.DeleteTopic.class::cast)
+                .toList();
+        var results = deletions.size() == commands.size()
+                ? broker.deleteTopics(deletions, timeout, context.presence())
+                : broker.administer(commands, timeout, context.presence());
+        return results.thenAcceptAsync(this::answer, context.executor());
     }
 
     private void answer(List<AdminResult> results) {

@@ -106,6 +106,12 @@ final class StandInBroker implements Broker {
     }
 
     @Override
+    public CompletableFuture<List<AdminResult>> deleteTopics(
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, Presence presence) {
+        return administer(List.copyOf(commands), timeoutMillis, presence);
+    }
+
+    @Override
     public CompletableFuture<Boolean> sync() {
         return CompletableFuture.completedFuture(true);
     }

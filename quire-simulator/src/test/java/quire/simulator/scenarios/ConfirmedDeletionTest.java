@@ -1,28 +1,30 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.Presence;
 import quire.simulator.Attempt;
+import quire.simulator.SimulatedPartition;
 
 /** A topic is deleted while metadata is slow to reach its leader. */
 class ConfirmedDeletionTest extends OneJournalStory {
     @Test
-    @ExpectedToFail("A deletion is confirmed when the controllers commit it, before the leader has heard")
     void noMessageIsServedAfterIt() {
         deleteWhileTheLeaderLags();
 
-        assertThat(cluster.await(orders.fetchVia(a, 0, 1000))).isEmpty();
+        assertThat(fetchFromTheOldLeader()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("A deletion is confirmed when the controllers commit it, before the leader has heard")
     void norIsAWriteAcknowledged() {
         deleteWhileTheLeaderLags();
 
@@ -30,6 +32,71 @@ class ConfirmedDeletionTest extends OneJournalStory {
         cluster.runFor(ofSeconds(1));
 
         assertThat(late.wasAcknowledged()).isFalse();
+    }
+
+    @Test
+    void aLeaderThatNeverHearsIsReplacedFirst() {
+        orders.produce("old").awaitAcknowledged();
+        cluster.network().holdMetadataFor(a);
+
+        assertThat(cluster.await(startDeletingOrders())).allMatch(AdminResult::isOk);
+        assertThat(fetchFromTheOldLeader()).isEmpty();
+    }
+
+    @Test
+    void aFailoverOnlyDelaysIt() {
+        a.kill();
+
+        assertThat(cluster.await(startDeletingOrders())).allMatch(AdminResult::isOk);
+    }
+
+    @Test
+    void withoutAFaultItWaitsForNoPing() {
+        var deleted = startDeletingOrders();
+        cluster.runUntil(deleted::isDone, ofMillis(50));
+
+        assertThat(deleted.join()).allMatch(AdminResult::isOk);
+    }
+
+    @Test
+    void theTenantsNextCallDoesNotWaitForIt() {
+        cluster.network().holdMetadataFor(a);
+        var deleted = startDeletingOrders();
+
+        assertThat(cluster.administer(new AdminCommand.CreateTopic("other", 1, Map.of(), 1)))
+                .matches(AdminResult::isOk);
+        assertThat(deleted).isNotDone();
+    }
+
+    @Test
+    void itIsNotConfirmedWhileItsJournalIsCutOffAndMayStillServe() {
+        cutOffTheJournal();
+
+        var deleted = startDeletingOrders();
+        cluster.runFor(ofSeconds(11));
+
+        assertThat(cluster.await(deleted)).extracting(AdminResult::code).containsExactly(AdminResult.Code.TIMED_OUT);
+    }
+
+    @Test
+    void aJournalWithoutALeaderHoldsUpNoOtherTopicsDeletion() {
+        var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
+        cutOffTheJournal();
+
+        assertThat(cluster.await(startDeleting(other))).allMatch(AdminResult::isOk);
+    }
+
+    /** The front end first looks for the topic in its node's catalog. */
+    private Optional<List<String>> fetchFromTheOldLeader() {
+        return a.broker().cluster().catalog().topic("orders") == null
+                ? Optional.empty()
+                : cluster.await(orders.fetchVia(a, 0, 1000));
+    }
+
+    private void cutOffTheJournal() {
+        cluster.nodes().subList(0, 3).forEach(controller -> {
+            List.of(a, b, c).forEach(node -> cluster.network().cut(controller, node));
+        });
     }
 
     /** The news is let through only if the confirmation waits for it. */
@@ -45,8 +112,13 @@ class ConfirmedDeletionTest extends OneJournalStory {
     }
 
     private CompletableFuture<List<AdminResult>> startDeletingOrders() {
+        return startDeleting(orders);
+    }
+
+    private CompletableFuture<List<AdminResult>> startDeleting(SimulatedPartition partition) {
         return cluster.activeController()
                 .broker()
-                .administer(List.of(new AdminCommand.DeleteTopic(orders.topic().number())), 10_000);
+                .deleteTopics(
+                        List.of(new AdminCommand.DeleteTopic(partition.topic().number())), 10_000, Presence.CERTAIN);
     }
 }
