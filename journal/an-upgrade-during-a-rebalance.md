@@ -11,6 +11,10 @@ lasts a moment in the first rebalance, or if a new member lacks it, which lasts 
 That alone made a classic Java consumer fail in its place. The retry upgraded the group between that one's JoinGroup and its SyncGroup, and the library then takes
 only a SyncGroup that names the member's first assignor. So if the chosen one isn't everybody's first, the upgrade also waits until all have synced.
 
+A tester of that fix found the same `INCONSISTENT_GROUP_PROTOCOL` in a stable group: a static member that restarts is answered at once, and the library doesn't note
+that it has yet to sync. Its test showed the reverse too, where the last `consumer` member leaves between another's JoinGroup and SyncGroup.
+So a SyncGroup that the library refuses for an assignor which the member did offer now gets `REBALANCE_IN_PROGRESS`, whatever came between (`MembershipApis.sync`).
+
 **Test.** `UpgradeDuringRebalanceTest`.
 
-**Cost.** The new member waits for that rebalance to end.
+**Cost.** The new member waits for that rebalance to end. A classic member that is overtaken joins once more.

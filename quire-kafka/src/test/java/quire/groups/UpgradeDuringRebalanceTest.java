@@ -61,6 +61,45 @@ class UpgradeDuringRebalanceTest {
         }
     }
 
+    @Test
+    void aStaticMemberThatRestartsRejoinsIfTheGroupIsUpgradedBeforeItSyncs() {
+        settleOnRoundRobin();
+        var joined = join(staticJoin("", "range", "roundrobin")).join();
+
+        assertThat(upgrade(GROUP)).isEqualTo(Errors.NONE);
+
+        assertThat(sync(joined.memberId(), joined.duplicate().setProtocolName("sticky")))
+                .isEqualTo(Errors.INCONSISTENT_GROUP_PROTOCOL);
+        assertThat(sync(joined.memberId(), joined)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        var again = join(staticJoin(joined.memberId(), "range", "roundrobin")).join();
+        assertThat(sync(again.memberId(), again)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void oneThatWasGivenItsFirstRejoinsIfTheGroupBecomesClassicAgain() {
+        settleOnRoundRobin();
+        assertThat(upgrade(GROUP)).isEqualTo(Errors.NONE);
+        var joined = join(staticJoin("", "range", "roundrobin")).join();
+        assertThat(joined.protocolName()).isEqualTo("range");
+
+        assertThat(requests.heartbeat(GroupRequests.joining(GROUP, "modern").setMemberEpoch(-1)))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(sync(joined.memberId(), joined)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    /** The static member would rather have another. */
+    private void settleOnRoundRobin() {
+        requests.awaitAllShards();
+        String first = join(staticJoin("", "range", "roundrobin")).join().memberId();
+        var waiting = join(GROUP, newMemberId(GROUP), "roundrobin");
+        assertThat(upgrade(GROUP)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        join(staticJoin(first, "range", "roundrobin")).join();
+        for (String member : List.of(first, waiting.join().memberId())) {
+            assertThat(sync(member, waiting.join())).isEqualTo(Errors.NONE);
+        }
+    }
+
     private Errors upgrade(String group) {
         return requests.heartbeat(GroupRequests.joining(group, "modern").setSubscribedTopicNames(List.of(TOPIC)));
     }
@@ -80,15 +119,26 @@ class UpgradeDuringRebalanceTest {
     }
 
     private CompletableFuture<JoinGroupResponseData> join(String group, String memberId, String... assignors) {
+        return join(joinOf(group, memberId, assignors));
+    }
+
+    private CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request) {
+        return groups.send(request, 5);
+    }
+
+    private static JoinGroupRequestData staticJoin(String memberId, String... assignors) {
+        return joinOf(GROUP, memberId, assignors).setGroupInstanceId("static");
+    }
+
+    private static JoinGroupRequestData joinOf(String group, String memberId, String... assignors) {
         byte[] subscription = Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC))));
         var protocols = new JoinGroupRequestProtocolCollection();
         for (String assignor : assignors) {
             protocols.add(new JoinGroupRequestProtocol().setName(assignor).setMetadata(subscription));
         }
-        JoinGroupRequestData request = GroupRequests.joinOf(group, subscription)
+        return GroupRequests.joinOf(group, subscription)
                 .setMemberId(memberId)
                 .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
                 .setProtocols(protocols);
-        return groups.send(request, 5);
     }
 }

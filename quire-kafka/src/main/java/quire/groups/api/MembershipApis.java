@@ -4,6 +4,7 @@ import static quire.groups.coordinator.Library.caller;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -94,12 +95,25 @@ public final class MembershipApis {
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     turn.admission().sync(request);
                     turn.noteSync(request.memberId(), LossMarks.ofAll(broker.cluster()));
-                    return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
+                    boolean mayBeOvertaken = ConsumerProtocol.PROTOCOL_TYPE.equals(request.protocolType())
+                            && turn.supportsAssignor(request.memberId(), request.protocolName());
+                    var answer = turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
+                    return mayBeOvertaken ? answer.thenApply(MembershipApis::rejoinIfInconsistent) : answer;
                 })
                 .exceptionally(failure -> new SyncGroupResponseData()
                         .setErrorCode(Errors.forException(failure).code()))
                 .thenApply(response ->
                         response.setErrorCode(unlessLoading(response.errorCode(), Errors.REBALANCE_IN_PROGRESS)));
+    }
+
+    /**
+     * A group that changes protocol between a member's JoinGroup and its SyncGroup may expect another of the member's
+     * assignors than it gave it. Clients would give up on the library's error.
+     */
+    private static SyncGroupResponseData rejoinIfInconsistent(SyncGroupResponseData response) {
+        return response.errorCode() == Errors.INCONSISTENT_GROUP_PROTOCOL.code()
+                ? new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code())
+                : response;
     }
 
     /** Even "carry on" is confirmed, since another coordinator may have given the member's partitions away. */

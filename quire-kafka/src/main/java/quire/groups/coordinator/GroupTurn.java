@@ -15,6 +15,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,6 +107,21 @@ public final class GroupTurn {
 
     public boolean isClassic() {
         return shard.group(groupId) instanceof ClassicGroup;
+    }
+
+    /** Whether this is a classic member that offered that assignor when it joined. */
+    public boolean supportsAssignor(String memberId, @Nullable String name) {
+        return switch (shard.group(groupId)) {
+            case ClassicGroup classic
+            when classic.hasMember(memberId) ->
+                classic.member(memberId).supportedProtocols().stream()
+                        .anyMatch(protocol -> protocol.name().equals(name));
+            case ConsumerGroup modern
+            when modern.members().get(memberId) instanceof ConsumerGroupMember member ->
+                member.supportedClassicProtocols().orElse(List.of()).stream()
+                        .anyMatch(protocol -> protocol.name().equals(name));
+            case null, default -> false;
+        };
     }
 
     public @Nullable OffsetAndMetadata storedOffset(String topic, int partition) {

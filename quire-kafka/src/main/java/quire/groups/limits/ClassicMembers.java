@@ -54,9 +54,8 @@ final class ClassicMembers {
                         .forEach(assigned -> checkTopic(assigned.topic()));
             }
             var chosen = member.supportedProtocols().find(group.protocolName().orElse(""));
-            // The library can't convert a member that lacks the chosen protocol, and would afterwards refuse a
-            // SyncGroup
-            // that names another than the member's first. Clients retry neither error.
+            // The library can't convert a member that lacks the chosen protocol, and clients don't retry its error.
+            // One that has yet to sync would have to join again, unless the chosen protocol is its first.
             if (chosen == null
                     || (maySync
                             && chosen != member.supportedProtocols().iterator().next())) {
