@@ -26,3 +26,4 @@ Never closing a connection that is being served would keep its other partitions 
 takes up to 3 s for each, or 10 s if it uses that journal.
 
 **What is left.** A producer with `acks=0` is still closed at once. Nothing else tells it that its messages are being dropped, and we would rather have it wait.
+The pacing may also [keep more clients on the small side of a split](a-split-keeps-clients-on-one-side.md).

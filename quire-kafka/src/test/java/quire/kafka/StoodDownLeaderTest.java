@@ -23,7 +23,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.ServingState;
+import quire.model.Change;
 import quire.model.JournalRow;
+import quire.model.NodeInfo;
 import quire.model.Topic;
 
 /** What clients get from a node whose metadata still gives it a journal that it can't confirm. */
@@ -155,6 +157,22 @@ class StoodDownLeaderTest {
 
             assertThat(write(producer, ORDERS, 1, batch("confirmed"))).isEqualTo(Errors.NONE);
         }
+    }
+
+    /** Here the node is on the other side of a split, with the controllers. */
+    @Test
+    @ExpectedToFail("The controllers can't tell a leader that is cut off with its followers from a dead one")
+    void aClientThatCrossesOverIsStillToldOfTheLeaderThatItLeftBehind() {
+        node.broker.setStanding(ServingState.SERVING);
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(1, 2);
+        NodeInfo cutOff = node.broker.cluster().topology().nodes().lastEntry().getValue();
+        node.broker.change(new Change.PutNode(cutOff.with(NodeInfo.Liveness.FENCED)));
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(ORDERS)));
+
+        var reply = client.call(request, MetadataResponseData.class);
+
+        assertThat(reply.topics().find(ORDERS).partitions().get(1).leaderId()).isEqualTo(2);
     }
 
     private void sendClientsAwayForTwoSeconds() throws InterruptedException {

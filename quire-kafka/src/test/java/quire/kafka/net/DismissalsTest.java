@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DismissalsTest {
     private final Dismissals dismissals = new Dismissals(() -> true, 0);
@@ -22,6 +23,16 @@ class DismissalsTest {
             assertThat(away).isLessThanOrEqualTo(lives.get(i).opened() < 20_000 ? 1000 : 0);
         }
         assertThat(lives).allMatch(life -> life.closed() - life.opened() <= 10_000);
+    }
+
+    @Test
+    @ExpectedToFail("The node can't tell a split from a lost quorum, where such a gap only stalls the client")
+    void aClientThatIsServedStillHasToAskAnotherNodeNowAndThen() {
+        List<Life> lives = lives(0, true);
+
+        // It asks this node for leaders for as long as it has a connection to it.
+        assertThat(lives.getLast().opened())
+                .isGreaterThan(lives.get(lives.size() - 2).closed());
     }
 
     @Test
