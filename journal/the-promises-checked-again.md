@@ -185,3 +185,76 @@ No acknowledged message was missing from a log in their runs under load.
 At 917e15a0, four runs side by side on five cores each, with seeds 718680 to 718683: the outside recorder with TLS and in storms, `bin/faults --thorough --librdkafka`, and the tester's own.
 They had 136 faults and 2,528,620 acknowledgements, and nothing was lost or answered wrongly. A deposed leader no longer served a deleted topic's messages.
 **P36 broke** twice in the storms: a node that got SIGTERM within 0.6 s of being started exited at once with 143 instead of 0. That is [partly fixed](sigterm-during-the-start.md).
+
+## A fifth check
+A tester who wrote none of the broker repeated the recorded runs at c7ec1bf1, on eight cores of a busy machine, most often two or three runs at once. This time the promises that earlier checks had left out came first.
+**Seen broken were P37, P30 and P70**, which are new, and **P2** (with P4, P8, P16, P31, P33 and P39) in `two2`, which is a known issue. Outside `two2` and accepted losses, no acknowledged message was lost, duplicated or reordered.
+
+| run | seed | faults | acknowledged | result |
+|---|--:|--:|--:|---|
+| `bin/faults --thorough --faults 24` | 90417 | 24 | 1,197,158 | all held; 3.9 s at worst with a quorum |
+| `bin/faults --thorough --librdkafka`, with drawn kinds | 905902 | 6 | 210,956 | all held |
+| The outside recorder, with Java and librdkafka: one fault at a time, with TLS | 905600 | 15 | 825,395 | all held |
+| The same: overlapping faults on six nodes, untimed | 905701 | 50 | 768,903 | all held |
+| The same: `two2`, two old disks while the third replica is down | 702 | 1 | 151,818 | **P2 broke** in one partition: 38 conflicts over offsets, from about its last 15 messages. The journal halted when the third returned. The copies were 3.2 s old, and the known issue says 3 |
+| The fourth check's own recorder: unanswered retries, settings, recreated topics and tenants, clocks | 905403 | 16 | 42,331 | all held |
+| A new recorder, with Java and librdkafka: lost quorums, `safe-to-stop`, bad disks and accepted loss, lost metadata, small heaps, security, 150,000 partitions. 32 runs, whose faults include the operator's steps | 90502 to 905813 | 133 | 1,231,579 | **P37, P30 and P70 broke** |
+| **together** | | **245** | **4,428,140** | |
+| `bin/differential`: three rounds and a replay, of about 6,000 requests each | 904100, 905213 | | | None was clean: see P30 |
+
+"Held" covers only what the last column says. The new checker was not tried on doctored histories. Its two false alarms (P56 and P74) were its own faults, and are mended.
+
+| promise | verdict | evidence |
+|---|---|---|
+| P1 | held | Over 23,000 writes tried at a node that reached no peer; power cuts in mid-flush and with one disk lost |
+| P2, P4 | **broken** in `two2` | Known. Otherwise every acknowledgement is accounted for, with old, empty and damaged disks |
+| P3, P5, P6 | held | Over 19 million messages read |
+| P7 to P9 | held | But for `two2`. 2,300 sends were left unanswered and retried. After an accepted loss, librdkafka's producer can get a fatal "out of order" |
+| P10 | held | 120 retries in each of three runs got their offsets beside a neighbour's churn (69,000 rows in one), through a move and a kill |
+| P11, P12 | held | No refused write was read; every refusal was retriable |
+| P13 | held | Retention went to 6 s and back 22 times, with a wrong clock |
+| P14 | held in part | A deleted topic was in no file at the end. Not timed closely; not expired messages |
+| P15 to P23 | held | But for `two2`. Over 180,000 latest offsets and 180,000 look-ups by time, at every node. P17's break in the fourth check didn't show |
+| P24 | held | Settings, partition counts and 1,420 listings. Not sizes |
+| P25 | held | 108 recreations; 3 fetches at a deposed leader, which the fourth check had broken |
+| P26, P27 | held | Five nodes raced for 219 names; changes pipelined with their reading. No huge requests |
+| P28 | held | `RETURN_CUT_OFF` |
+| P29 | held in part | 25 stops on a yes, each beside a kill, pause, cut, or empty or damaged disk; writes went on. Not replica moves beside holes |
+| P30 | **broken** | In a crowd of about 60, a fetch that may not wait gets an empty answer though there are messages. Unexplained: one DescribeLogDirs had its connection closed. Four differences in groups' states or epochs came in slow rounds, and look like timing |
+| P31 | held with the published timeouts | 4.6 s at worst. But see P37 and `two2`. The known waits of default clients on a silent node were not provoked, and no front door was run |
+| P32 | held | 20.6 s at worst |
+| P33 to P36 | held | But for `two2`. Whole after every fault; no node exited unasked; SIGTERM took 2.5 s at most in the new runs |
+| P37 | **broken** | librdkafka waits 10 to 30 s at a time on a healthy journal if it also uses an unhealthy one at that leader: 7 of 7 runs. Java, and clients of healthy journals alone, went on, and new ones started |
+| P38 | held in part | Java and librdkafka. Not kafkajs |
+| P39 | held, but for `two2` | With copies 10 s old the journal waited in 5 of 5 runs, and lost nothing when the third replica returned |
+| P40 | held | Another node's and another cluster's disk, a foreign folder, a disk of 00668c1's format, and a twin |
+| P41 | held in part | Growing, shrinking, drains and a replaced controller. No node was gone for good |
+| P42 to P49 | held | Over 4,000 moves, up to 64 pieces; one fault hit an unfinished move. P42 but for the breaks here; for P44 see P30 |
+| P50 | held in part | The policy moved partitions out and home |
+| P51 | held in part | One `STRAGGLER` |
+| P52 | held | Over 110,000 commits |
+| P53 | held in part | Offsets outlived a wrong clock |
+| P54, P55 | held | Over 1,700 listings; both protocols and librdkafka read every message |
+| P56 | held in part | 260 large groups failed over beside a 160 MB heap, and up to 53 were deferred; small ones waited 2.8 s, and no offset was lost. No unreadable group |
+| P57 | held | Topics and a tenant recreated during faults |
+| P58 | not checked | No disk was filled |
+| P59, P60 | held in part | `stored-bytes` only |
+| P61 to P63 | held | Five runs under load and moves, with old, empty and damaged controllers: they waited, nothing was lost, ids differed and epochs rose |
+| P64 | held | Three accepted losses, two with moves and one with a kill: every partition served again, and no consumer skipped. Not the known issues' clients |
+| P65 | held in part | Four ports in the clear and without a login; a foreign node; unknown and wrong logins look alike |
+| P66 | held in part | 15 s of silent and garbled connections, up to 16,000, from one address, beside honest logins |
+| P67 | held | 2,766 requests, in every version of 28 APIs, about a neighbour's real and absent names and ids, with a node down |
+| P68 | held in part | One tenant's fuzzed requests. Not `bin/neighbours`, whose calm case missed its limits on these cores |
+| P69 | held | Recreated with connections open and a node paused or killed |
+| P70 | **broken**, narrowly | A revoked operator's open Kafka connection was served for up to 2.2 s, and could create topics. Tenants' logins stopped in time, with a node down |
+| P71 to P74 | held | Logs, metrics, processes, disks and modes; bad certificates and renewals; 31 routes; hostile names. No flood of the audit log |
+| P75, P76 | not checked | They need an idle machine |
+| P77 | held in part | 105 journals for 150,000 partitions on five nodes; no flush or replication when idle |
+| P78 | held in part | A rolling restart of those failed no send, and stalled 0.9 s, at 2,000 messages a second |
+| P79 | held | Quiet p99 of 93 ms to the acknowledgement and 130 ms to the reader, beside a flood |
+| P80 | **not settled** | Recovery took 180 to 381 ms and failovers 186 to 690. It outlasted all five of one kill's failovers, and some of another's, with six times a node's share of partitions |
+| P81 | held in part | Heap and open files were level for a minute, after 400,000 producers. No long run; not the disk |
+| P82 | held in part | `bin/quire demo`, the README's first commands and kcat's. Not `bin/test` |
+| P83 | held | Exit codes, bad settings, and `status` in nine lost quorums |
+| P84 | held | `FormatEvolutionTest` |
+| P85 | held in part | `verify` found flipped, zeroed, cut and removed files; `promtool` passes. Not the archive |

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another cluster's voter has the id and the address of one of ours. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -99,6 +100,27 @@ class ReusedAddressTest {
 
             ours.commit("first");
             assertThat(ours.quorum(1).clusterId()).isEqualTo(CALLERS_CLUSTER);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Its calls are just those of a cluster that has lost its controllers")
+    void thoughNotIfThatClusterIsAliveElsewhere() throws IOException {
+        try (Voters theirs = new Voters(root.resolve("theirs"), 3);
+                Voters ours = new Voters(root.resolve("ours"), 3)) {
+            theirs.start(1, 2, 3);
+            theirs.commit("first");
+            long live = theirs.quorum(1).clusterId();
+            for (int id : ours.all()) {
+                ours.start(id);
+                ours.quorum(id).calledBy(4, live);
+            }
+            ours.await("a reason", () -> ours.status(1).waitingFor().contains("takes over that cluster"));
+
+            ours.quorum(1).acceptLoss();
+
+            ours.commit("first");
+            assertThat(ours.quorum(1).clusterId()).isNotEqualTo(live);
         }
     }
 }
