@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +40,10 @@ class AbandonedRequestTest {
     private final AtomicInteger commits = new AtomicInteger();
     private final TestServer node = new TestServer(
             KafkaConfig.Limits.USUAL.memoryBytes(),
-            ApiHandler.of(ApiKeys.OFFSET_COMMIT, OffsetCommitRequestData.class, 1024, (_, _) -> {
+            ApiHandler.of(ApiKeys.OFFSET_COMMIT, OffsetCommitRequestData.class, 1024, (context, _) -> {
+                if (context.presence().isGone()) {
+                    return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception());
+                }
                 commits.incrementAndGet();
                 return CompletableFuture.completedFuture(new OffsetCommitResponseData());
             }));
@@ -132,6 +137,30 @@ class AbandonedRequestTest {
         client.receive(DeleteRecordsResponseData.class);
         client.receive(ProduceResponseData.class);
         assertThat(startOffset()).isZero();
+    }
+
+    @Test
+    void norOneWhoseWritesLieBeyondWhatTheNodeHasRead() throws InterruptedException {
+        write("newer");
+        var large = new MetadataRequestData()
+                .setTopics(IntStream.range(0, 400)
+                        .mapToObj(i -> new MetadataRequestData.MetadataRequestTopic().setName("x".repeat(200) + i))
+                        .toList());
+
+        sendAheadOfWritesAfterASilence(deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK), large);
+
+        client.receive(DeleteRecordsResponseData.class);
+        client.receive(MetadataResponseData.class);
+        client.receive(ProduceResponseData.class);
+        assertThat(startOffset()).isZero();
+    }
+
+    @Test
+    void norIsACommit() throws InterruptedException {
+        sendAheadOfWritesAfterASilence(new OffsetCommitRequestData());
+
+        client.receive(OffsetCommitResponseData.class);
+        assertThat(commits).hasValue(0);
     }
 
     @Test

@@ -188,16 +188,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Presence socket = new SocketPresence(channel);
         if (!route.doesHarmLate()
                 || inbox.size() < EARNEST_BYTES
+                || !inbox.hasMoreThanAFrame()
                 || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)
-                || !inbox.holds(ApiKeys.PRODUCE.id)) {
+                // Consumers send commits in bursts, but those fill no socket.
+                || (route.key() == ApiKeys.OFFSET_COMMIT && !inbox.holds(ApiKeys.PRODUCE.id))) {
             return socket;
         }
-        // We have stopped reading, and a hang-up can be stuck behind the writes. So the request may be as old as the
+        // We have stopped reading, and a hang-up can be stuck behind the rest. So the request may be as old as the
         // silence.
-        // The controller can tell whether that matters to a command. For a trim, nobody can.
-        return route.key() == ApiKeys.DELETE_RECORDS
-                ? () -> Presence.GONE
-                : () -> Math.max(socket.silentMillis(), (System.nanoTime() - silentFrom) / 1_000_000);
+        // The controller can tell whether that matters to a command. For the others, nobody can.
+        return route.isCommand()
+                ? () -> Math.max(socket.silentMillis(), (System.nanoTime() - silentFrom) / 1_000_000)
+                : () -> Presence.GONE;
     }
 
     Share share() {

@@ -69,6 +69,10 @@ final class Inbox {
         return false;
     }
 
+    boolean hasMoreThanAFrame() {
+        return size() > LENGTH_BYTES + frameBytes();
+    }
+
     boolean hasLength() {
         return size() >= LENGTH_BYTES;
     }

@@ -34,13 +34,16 @@ public record Route(
             ApiKeys.OFFSET_FETCH,
             ApiKeys.FIND_COORDINATOR);
 
-    /** A late copy of one of these would undo what its client has done since. A join would fence a static member. */
-    private static final Set<ApiKeys> HARMFUL_LATE = EnumSet.of(
+    /** The controller carries these out. */
+    private static final Set<ApiKeys> COMMANDS = EnumSet.of(
             ApiKeys.CREATE_TOPICS,
             ApiKeys.DELETE_TOPICS,
             ApiKeys.CREATE_PARTITIONS,
             ApiKeys.ALTER_CONFIGS,
-            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS);
+
+    /** Like a command, a late copy of one of these would undo what its client has done since. A join would fence a static member. */
+    private static final Set<ApiKeys> HARMFUL_LATE = EnumSet.of(
             ApiKeys.DELETE_RECORDS,
             ApiKeys.OFFSET_COMMIT,
             ApiKeys.OFFSET_DELETE,
@@ -79,7 +82,11 @@ public record Route(
     }
 
     boolean doesHarmLate() {
-        return HARMFUL_LATE.contains(key);
+        return isCommand() || HARMFUL_LATE.contains(key);
+    }
+
+    boolean isCommand() {
+        return COMMANDS.contains(key);
     }
 
     boolean serves(short version) {
