@@ -24,4 +24,4 @@ journals stays without one. Older nodes ignore the question, with the same resul
 
 **Not covered.** Deleting a tenant with its topics is answered as before. A partition that moves between the call and its commit
 is still looked for in its old journal, which matters only if the new one is cut off as a whole just then. The random schedules
-delete without this wait.
+delete without this wait. `ConfirmedDeletionTest.noMessageIsServedAfterItsTenants…` and `.norIsItConfirmedIfAPartitionMoves…` are expected to fail. No fix has been tried for either.

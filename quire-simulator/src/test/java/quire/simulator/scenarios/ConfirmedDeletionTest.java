@@ -9,9 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Presence;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.protocol.ControlMessage.AdminRequest;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedPartition;
 
@@ -84,6 +88,50 @@ class ConfirmedDeletionTest extends OneJournalStory {
         cutOffTheJournal();
 
         assertThat(cluster.await(startDeleting(other))).allMatch(AdminResult::isOk);
+    }
+
+    @Test
+    @ExpectedToFail("A tenant's deletion doesn't wait for the leaders")
+    void noMessageIsServedAfterItsTenantsDeletionEither() {
+        cluster.administer(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 1));
+        var invoices = cluster.createPartitionOn("acme.invoices", Map.of(), List.of(a, b, c));
+        invoices.produce("old").awaitAcknowledged();
+        var leader = invoices.leader();
+        var news = cluster.network().holdMetadataFor(leader);
+
+        var deleted =
+                cluster.activeController().broker().administer(List.of(new TenantCommand.Delete("acme", true)), 10_000);
+        cluster.runFor(ofMillis(500));
+        if (!deleted.isDone()) {
+            news.deliver();
+        }
+
+        assertThat(cluster.await(deleted)).allMatch(AdminResult::isOk);
+        assertThat(leader.broker().cluster().catalog().topic("acme.invoices")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail("The node looks for the partition where it was when the call began")
+    void norIsItConfirmedIfAPartitionMovesMeanwhileIntoAJournalThatIsCutOff() {
+        var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
+        var asked = cluster.nodes().subList(0, 3).stream()
+                .filter(node -> node != cluster.activeController())
+                .findFirst()
+                .orElseThrow();
+        var late = cluster.network()
+                .hold(sent -> sent.from() == asked.id()
+                        && sent.message() instanceof AdminRequest request
+                        && request.commands().getFirst() instanceof AdminCommand.DeleteTopic);
+        var deleted = asked.broker()
+                .deleteTopics(List.of(new AdminCommand.DeleteTopic(other.topic().number())), 20_000, Presence.CERTAIN);
+        cluster.runUntil(() -> late.size() > 0, ofSeconds(1));
+        other.moveTo(orders.journal());
+        cutOffTheJournal();
+
+        late.deliver();
+        cluster.runFor(ofSeconds(21));
+
+        assertThat(cluster.await(deleted)).extracting(AdminResult::code).containsExactly(AdminResult.Code.TIMED_OUT);
     }
 
     /** The front end first looks for the topic in its node's catalog. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Outcome;
 import quire.model.Quota;
 import quire.model.TenantCommand;
@@ -131,6 +132,28 @@ class RacingWritersTest {
         (swapped ? first : second).produce("x".repeat(200_000)).awaitAcknowledged();
 
         assertThat(stream.stream().filter(Attempt::isAnswered)).hasSizeLessThan(20);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Each trickle claims a full share of the room, and the nodes with lower ids never give up their turn")
+    void norDoTricklesOnOtherNodesKeepOutABatchThatNeedsMostOfTheRoom() {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(9).start();
+        SimulatedPartition last = onePerLeader(limitedTopic(cluster, 36)).getLast();
+        List<SimulatedPartition> trickles = onePerLeader(
+                        cluster.createTopic("acme.ticks", 36, Map.of("retention.bytes", "3000")))
+                .subList(0, 6);
+
+        Attempt large = null;
+        for (int i = 0; i < 130; i++) {
+            trickles.get(i % trickles.size()).produce("x".repeat(1500));
+            cluster.runFor(ofMillis(100));
+            if (i >= 30 && (large == null || (large.isAnswered() && !large.wasAcknowledged()))) {
+                large = last.produce("x".repeat(900_000));
+            }
+        }
+
+        assertThat(large != null && large.wasAcknowledged()).isTrue();
     }
 
     @Test
