@@ -316,7 +316,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [reconnecting-escapes-a-rate](reconnecting-escapes-a-rate.md): the first request of a connection that isn't a tenant's never waited for a debt
 - [a-lower-rate-makes-a-debt](a-lower-rate-makes-a-debt.md): traffic within the old quota was paid off at the new one
 - [closes-stall-a-healthy-journal](closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away
-- [a-deleted-topic-is-still-read](a-deleted-topic-is-still-read.md): open; a leader that had not heard served a topic whose deletion was confirmed
 - [a-leader-whose-queries-reach-one-replica](a-leader-whose-queries-reach-one-replica.md): it lost large packets, and stayed
 - [a-deleted-topic-is-still-read](a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed
 - [a-split-keeps-clients-on-one-side](a-split-keeps-clients-on-one-side.md): each side names only its own leaders, so clients wait for the other's; still open

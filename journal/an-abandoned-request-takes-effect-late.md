@@ -18,9 +18,9 @@ on one node to go on at another, and no fault test reused a name during a pause.
 **The first fix missed cuts.** A tester of it found that after a cut the client's kernel resends the request alone, and the hang-up only once that has been acknowledged. Our kernel delays the acknowledgement
 to send it with the reply. So commits were still lowered in 8 runs of 8. A held-up request always ends a silence, though. Now a request that can do harm, and comes after a silence of over a second, waits 200 ms
 before it starts (`LateBytes`). That covers a delayed acknowledgement, ours or a front door's, and a round trip of up to 100 ms.
-The same tester hid a hang-up behind 300 KB of writes on the same connection, so if more waits behind such a request than we read ahead, a command counts as being as old as the silence,
+The same tester hid a hang-up behind 300 KB of writes on the same connection, so if more writes or large requests wait behind such a request than we read ahead, a command counts as being as old as the silence,
 and any other is refused. We first hung up on such connections. The next tester showed that this failed a live librdkafka's call and dropped its writes, and that a slow request ahead got round it.
-The one after that found commits and groups' deletions left out, and writes hidden behind a large request; both are covered now.
+The one after that found commits and groups' deletions left out, and writes hidden behind a large request; both are covered now. Counting any 4 KB behind a request went too far, as a further tester showed: librdkafka's deletion of 300 groups failed for a third of them.
 
 **Options that fail.** Looking only at the hang-up leaves the way to the controller open. Refusing all after a pause misses cuts, and refuses honest requests on a busy machine. Keeping the subjects only in the active controller
 would turn back every call that spans a failover, so they travel in the receipts.

@@ -176,6 +176,24 @@ class AbandonedRequestTest {
         assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
     }
 
+    /** librdkafka sends a request for each item of some calls. */
+    @Test
+    void aBurstOfSmallRequestsAfterASilenceIsCarriedOutWhole() throws InterruptedException {
+        write("old");
+        var burst = new ByteArrayOutputStream();
+        for (int i = 0; i < 300; i++) {
+            burst.writeBytes(client.frame(deleteBefore(i == 0 ? 1 : 0), 2));
+        }
+        Thread.sleep(1100);
+
+        client.write(burst.toByteArray());
+
+        for (int i = 0; i < 300; i++) {
+            client.receive(DeleteRecordsResponseData.class);
+        }
+        assertThat(startOffset()).isOne();
+    }
+
     private void sendAheadOfWritesAfterASilence(ApiMessage... requests) throws InterruptedException {
         client.ping();
         var bytes = new ByteArrayOutputStream();

@@ -188,10 +188,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Presence socket = new SocketPresence(channel);
         if (!route.doesHarmLate()
                 || inbox.size() < EARNEST_BYTES
-                || !inbox.hasMoreThanAFrame()
                 || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)
-                // Consumers send commits in bursts, but those fill no socket.
-                || (route.key() == ApiKeys.OFFSET_COMMIT && !inbox.holds(ApiKeys.PRODUCE.id))) {
+                || !inbox.hasBulkBehind()) {
             return socket;
         }
         // We have stopped reading, and a hang-up can be stuck behind the rest. So the request may be as old as the

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * What a connection has sent and we have not yet started. Usually nothing: whole requests are served straight from the
@@ -57,20 +58,21 @@ final class Inbox {
         return bytes.getShort(bytes.readerIndex() + 6);
     }
 
-    /** Whether a request of that API has begun to arrive. Only the first frame's length has been checked. */
-    boolean holds(short key) {
-        long at = bytes.readerIndex();
+    /**
+     * Whether a write, or a large request of another API, has begun to arrive behind the first frame. Stock clients send bursts of
+     * commits and of admin requests, but those fill no socket.
+     */
+    boolean hasBulkBehind() {
+        long at = bytes.readerIndex() + LENGTH_BYTES + frameBytes();
         while (at + PREFIX_BYTES <= bytes.writerIndex()) {
-            if (bytes.getShort((int) at + LENGTH_BYTES) == key) {
+            long length = bytes.getUnsignedInt((int) at);
+            short key = bytes.getShort((int) at + LENGTH_BYTES);
+            if (key == ApiKeys.PRODUCE.id || (key != apiKey() && length >= Connection.EARNEST_BYTES)) {
                 return true;
             }
-            at += LENGTH_BYTES + bytes.getUnsignedInt((int) at);
+            at += LENGTH_BYTES + length;
         }
         return false;
-    }
-
-    boolean hasMoreThanAFrame() {
-        return size() > LENGTH_BYTES + frameBytes();
     }
 
     boolean hasLength() {
