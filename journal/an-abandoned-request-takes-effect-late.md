@@ -21,6 +21,7 @@ before it starts (`LateBytes`). That covers a delayed acknowledgement, ours or a
 The same tester hid a hang-up behind 300 KB of writes on the same connection, so if more writes or large requests wait behind such a request than we read ahead, a command counts as being as old as the silence,
 and any other is refused. We first hung up on such connections. The next tester showed that this failed a live librdkafka's call and dropped its writes, and that a slow request ahead got round it.
 The one after that found commits and groups' deletions left out, and writes hidden behind a large request; both are covered now. Counting any 4 KB behind a request went too far, as a further tester showed: librdkafka's deletion of 300 groups failed for a third of them.
+Writes ahead of a deletion also ended the doubt too soon, as the node caught up with its reading. It now lasts until the connection has a lull, or has been busy for 5 s.
 
 **Options that fail.** Looking only at the hang-up leaves the way to the controller open. Refusing all after a pause misses cuts, and refuses honest requests on a busy machine. Keeping the subjects only in the active controller
 would turn back every call that spans a failover, so they travel in the receipts.
@@ -29,8 +30,7 @@ would turn back every call that spans a failover, so they travel in the receipts
 further commit each. One that has waited over a second, and has been overtaken, is answered "timed out" and not made, with the rest of its call. A client that sends a commit or an admin request and hangs up at once may not have it carried out.
 
 **Still open.** The network can deliver the request late and lose the hang-up, or hold it back for over 200 ms more. The node then sees just what it would of a new request: the protocol gives requests no id or time, and
-has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. A raw client also still hid its hang-up in one run of three, with 100 KB of writes ahead of the deletion as well as 300 KB behind: the node catches up with its reading
-and ends its doubt. Keeping the doubt until the socket has been drained is untried. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
+has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. So is a request with writes on both sides, if the node takes over 5 s to read those ahead, or one that is large enough to hide what follows it. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
 Delete by topic id, and give DeleteRecords an offset, to be safe from that.
 
-**Tests.** `WokenNodeOrdersTest` on real nodes, `AdminRequestTest`, `AbandonedRequestTest` and `AbandonedGroupRequestTest`. `AbandonedRequestTest.soDoesOneThatArrivesLate…` is expected to fail.
+**Tests.** `WokenNodeOrdersTest` on real nodes, `AdminRequestTest`, `AbandonedRequestTest`, `LateBytesTest` and `AbandonedGroupRequestTest`. `AbandonedRequestTest.soDoesOneThatArrivesLate…` is expected to fail.

@@ -14,6 +14,9 @@ public final class LateBytes {
     /** Enough for a delayed acknowledgement, ours or a front door's, and a round trip of 100 ms. */
     private static final long DOUBT_NANOS = Duration.ofMillis(200).toNanos();
 
+    /** What was held up comes without a lull. But so do a busy client's new requests, which can't be doubted for ever. */
+    private static final long BACKLOG_NANOS = Duration.ofSeconds(5).toNanos();
+
     private long lastArrivalNanos;
     private long doubtEndsNanos;
     private @Nullable Long startOfLastSilence;
@@ -25,7 +28,9 @@ public final class LateBytes {
 
     /** @param behindOthers whether earlier bytes have yet to be dealt with */
     public void arrived(long nowNanos, boolean behindOthers) {
-        if (!behindOthers && millisInDoubt(nowNanos) == 0) {
+        boolean backlogHasEnded =
+                nowNanos - lastArrivalNanos > DOUBT_NANOS || nowNanos - doubtEndsNanos > BACKLOG_NANOS;
+        if (!behindOthers && backlogHasEnded) {
             startOfLastSilence = null;
         }
         if (nowNanos - lastArrivalNanos > SILENCE_NANOS) {
