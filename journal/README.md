@@ -320,3 +320,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-deleted-topic-is-still-read](a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed
 - [a-split-keeps-clients-on-one-side](a-split-keeps-clients-on-one-side.md): each side names only its own leaders, so clients wait for the other's; still open
 - [trickles-keep-a-large-batch-out](trickles-keep-a-large-batch-out.md): open; near a quota's limit, small writers' claims leave a large batch no turn
+- [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): open; the batch after an accepted loss leaves a gap, which is fatal to it
