@@ -1,6 +1,6 @@
 # Open: an accepted loss ends librdkafka's idempotent producer
 
-**How it shows.** Found by the testers who checked the promises, in four of five accepted losses. About a second after `journal accept-loss`, a running idempotent librdkafka producer gets a fatal
+**How it shows.** Found by the testers who checked the promises, in six of seven accepted losses. About a second after `journal accept-loss`, a running idempotent librdkafka producer gets a fatal
 `OUT_OF_ORDER_SEQUENCE_NUMBER`, and stops for all its partitions. Java's goes on. Nothing more is lost, and the answer is true, but no stock producer is meant to be killed.
 
 **Cause.** By the histories, the log that survives has an earlier sequence of that producer, so its next batch leaves a gap. The simulator gives that answer to such a batch.

@@ -258,3 +258,26 @@ A tester who wrote none of the broker repeated the recorded runs at c7ec1bf1, on
 | P83 | held | Exit codes, bad settings, and `status` in nine lost quorums |
 | P84 | held | `FormatEvolutionTest` |
 | P85 | held in part | `verify` found flipped, zeroed, cut and removed files; `promtool` passes. Not the archive |
+
+### After the fifth check's fixes
+A tester who wrote none of the broker repeated the runs at c1b77e61, on new seeds, five at once on four cores each, and checked most of the records again with a second checker.
+Outside accepted losses, no acknowledged message was lost, duplicated or reordered. **Seen broken were P31** for default clients, which is a known issue, **and P9** after an accepted loss.
+
+| run | seed | faults | acknowledged | result |
+|---|--:|--:|--:|---|
+| The outside recorder: one fault at a time, with TLS | 328742 | 12 | 738,112 | **P31 broke**: on a frozen node, default Java waited 30 s and librdkafka 48. With the published timeouts, 5.9 s at worst with a quorum |
+| The same: overlapping faults on six nodes, untimed | 328743 | 51 | 753,948 | all held |
+| The same: two old disks while the third replica is down | 328763 | 1 | 60,768 | held this once; the known issue stands |
+| `bin/faults --thorough --librdkafka`, with drawn kinds | 328744 | 10 | 513,055 | all held; 6.2 s at worst with a quorum |
+| The fourth check's recorder | 328745 | 18 | 38,639 | all held |
+| The fifth check's recorder: 11 runs, whose faults include the operator's steps | 328746 to 328756 | 45 | 372,696 | **P9 broke**; one false alarm for P37 |
+| The same: two more accepted losses, and a control | 328760 to 328762 | 6 | 46,140 | **P9 broke** in both; the control held |
+| **together** | | **143** | **2,523,358** | |
+
+- **P9.** After each of three accepted losses, librdkafka's idempotent producer stopped with a fatal "out of order", and had to be replaced. Java's went on. Those losses took 4,585 messages, all acknowledged in the 10 s after the disks were copied.
+- **The false alarm.** Without a quorum, a new Java consumer read nothing from 5 of 24 partitions in the window that was judged. It had read all five just before, and never paused for over 0.14 s: the test lets it take 5,000 messages a second, and it had a backlog of over 100,000. The run was not repeated, and the test is unchanged.
+- **The fifth check's breaks are gone.** P37: librdkafka waited 3.1 s at most on a healthy journal. P30: none of 6,080 fetches, in crowds of up to 200, was empty. P70: a revoked operator was served for 0.2 s.
+- **Abandoned requests undid nothing**: 48 commits, deletions and changes of settings sent into a network blip, Java's commits with both protocols, and a deletion at a frozen node behind the front door. Hang-ups that are lost or held back, a known issue, were not tried.
+- **Held**, as far as the fifth check's table goes for each: P1 to P8, P10 to P29, P32 to P39, P42 to P49, P52 to P57, P59 to P74, P77 to P79, P81 and P83. In part: P30 (no `bin/differential`), P40 (no other format), P41 (decommissioning and maintenance), P50 (out, not home), P58 (one full disk) and P85 (`verify` only).
+- **Not settled:** P80. Recovery took 258 ms beside failovers of 185 to 244, and 212 beside 571 to 710, with six times a node's share of partitions.
+- **Not checked:** P51, P75, P76, P82, P84, kafkajs, rate quotas and usage for billing.
