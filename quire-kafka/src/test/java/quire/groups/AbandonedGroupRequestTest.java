@@ -75,6 +75,16 @@ class AbandonedGroupRequestTest {
         assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
     }
 
+    /** Java's consumer ends at a join that has "timed out". */
+    @Test
+    void oneThatIsOnlyInDoubtIsToldToTryAgain() {
+        groups.presence = () -> Presence.GONE;
+
+        JoinGroupResponseData refusal = groups.ask(staticJoin(), 5);
+
+        assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
     @Test
     void aRemovalByInstanceIdSparesItsNextHolder() {
         JoinGroupResponseData member = groups.ask(staticJoin(), 5);

@@ -176,6 +176,23 @@ class AbandonedRequestTest {
         assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
     }
 
+    /** Java's consumer does this when it commits and then asks what it has committed. */
+    @Test
+    void aCommitWithALargeQuestionBehindItIsMade() throws InterruptedException {
+        var bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(client.frame(new OffsetCommitRequestData(), 9));
+        bytes.writeBytes(client.frame(
+                new MetadataRequestData()
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("x".repeat(8000)))),
+                12));
+        Thread.sleep(1100);
+
+        client.write(bytes.toByteArray());
+
+        client.receive(OffsetCommitResponseData.class);
+        assertThat(commits).hasValue(1);
+    }
+
     /** librdkafka sends a request for each item of some calls. */
     @Test
     void aBurstOfSmallRequestsAfterASilenceIsCarriedOutWhole() throws InterruptedException {

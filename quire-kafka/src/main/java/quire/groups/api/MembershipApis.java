@@ -82,8 +82,9 @@ public final class MembershipApis {
 
     /** A late request under an instance id would put out whoever has that id by now. */
     private static void requireClientIfStatic(RequestContext context, @Nullable String instanceId) {
-        if (instanceId != null) {
-            context.requireClient();
+        if (instanceId != null && context.presence().isGone()) {
+            // Should it be there after all, this is an error that it retries.
+            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
     }
 

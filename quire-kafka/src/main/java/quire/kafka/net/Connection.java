@@ -189,7 +189,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!route.doesHarmLate()
                 || inbox.size() < EARNEST_BYTES
                 || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)
-                || !inbox.hasBulkBehind()) {
+                // Consumers do send large look-ups of offsets behind their commits and joins, but those fill no socket.
+                || !inbox.hasBulkBehind(route.key() == ApiKeys.OFFSET_COMMIT || route.key() == ApiKeys.JOIN_GROUP)) {
             return socket;
         }
         // We have stopped reading, and a hang-up can be stuck behind the rest. So the request may be as old as the

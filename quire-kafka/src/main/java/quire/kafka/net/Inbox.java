@@ -58,16 +58,13 @@ final class Inbox {
         return bytes.getShort(bytes.readerIndex() + 6);
     }
 
-    /**
-     * Whether a write, or a large request of another API, has begun to arrive behind the first frame. Stock clients send bursts of
-     * commits and of admin requests, but those fill no socket.
-     */
-    boolean hasBulkBehind() {
+    /** Whether a write has begun to arrive behind the first frame, or perhaps a large request of another API. */
+    boolean hasBulkBehind(boolean onlyWrites) {
         long at = bytes.readerIndex() + LENGTH_BYTES + frameBytes();
         while (at + PREFIX_BYTES <= bytes.writerIndex()) {
             long length = bytes.getUnsignedInt((int) at);
             short key = bytes.getShort((int) at + LENGTH_BYTES);
-            if (key == ApiKeys.PRODUCE.id || (key != apiKey() && length >= Connection.EARNEST_BYTES)) {
+            if (key == ApiKeys.PRODUCE.id || (!onlyWrites && key != apiKey() && length >= Connection.EARNEST_BYTES)) {
                 return true;
             }
             at += LENGTH_BYTES + length;
