@@ -193,6 +193,24 @@ class AbandonedRequestTest {
         assertThat(commits).hasValue(1);
     }
 
+    @Test
+    void soIsADeletion() throws InterruptedException {
+        write("old");
+        var bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(client.frame(deleteBefore(1), 2));
+        bytes.writeBytes(client.frame(
+                new MetadataRequestData()
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("x".repeat(8000)))),
+                12));
+        Thread.sleep(1100);
+
+        client.write(bytes.toByteArray());
+
+        client.receive(DeleteRecordsResponseData.class);
+        client.receive(MetadataResponseData.class);
+        assertThat(startOffset()).isOne();
+    }
+
     /** librdkafka sends a request for each item of some calls. */
     @Test
     void aBurstOfSmallRequestsAfterASilenceIsCarriedOutWhole() throws InterruptedException {

@@ -21,6 +21,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class Inbox {
     static final int PREFIX_BYTES = 8;
     private static final int LENGTH_BYTES = 4;
+    /** About what a socket holds. A look-up of thousands of partitions is smaller. */
+    private static final int BULK_BYTES = 64 << 10;
 
     private final ByteBufAllocator allocator;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
@@ -64,7 +66,7 @@ final class Inbox {
         while (at + PREFIX_BYTES <= bytes.writerIndex()) {
             long length = bytes.getUnsignedInt((int) at);
             short key = bytes.getShort((int) at + LENGTH_BYTES);
-            if (key == ApiKeys.PRODUCE.id || (!onlyWrites && key != apiKey() && length >= Connection.EARNEST_BYTES)) {
+            if (key == ApiKeys.PRODUCE.id || (!onlyWrites && key != apiKey() && length >= BULK_BYTES)) {
                 return true;
             }
             at += LENGTH_BYTES + length;
