@@ -23,16 +23,17 @@ and any other is refused. We first hung up on such connections. The next tester 
 The one after that found commits and groups' deletions left out, and writes hidden behind a large request; both are covered now. Counting any 4 KB behind a request went too far, as a further tester showed: librdkafka's deletion of 300 groups failed for a third of them.
 And a large look-up of offsets behind a commit or a static member's join had Java's consumer refused or ended, so for those two only writes count, and the join's error is one that clients retry.
 The same look-up had kafkajs's deletion of a group refused, so other requests count only from 64 KiB.
+A review of that saw that many smaller ones fill a socket as well. Adding them up wasn't enough, since the node stopped reading after 32 KiB. It now reads 64 KiB further behind such a request, unless memory is scarce.
 Writes ahead of a deletion also ended the doubt too soon, as the node caught up with its reading. It now lasts until the connection has a lull, or has been busy for 5 s.
 
 **Options that fail.** Looking only at the hang-up leaves the way to the controller open. Refusing all after a pause misses cuts, and refuses honest requests on a busy machine. Keeping the subjects only in the active controller
 would turn back every call that spans a failover, so they travel in the receipts.
 
-**Cost.** Those 200 ms for a commit, a join or an admin change on a connection that was silent for a second, and for whatever is behind it. A DeleteRecords, a commit, a static member's join or a group's deletion with a burst of writes behind it, or a deletion with a request of 64 KiB behind it, on such a connection gets a retriable error, and has to be repeated. So is a command with such a burst behind it, if somebody changed its subject during the silence: 12 of 16 deletions by one librdkafka handle that also wrote. A system call for each commit and admin call. Eight bytes in the metadata's log for each command, and up to about 12 MB in each controller. `AdminRequest` and `Receipt` each have a new last field. Racing changes to one subject may take a
+**Cost.** Those 200 ms for a commit, a join or an admin change on a connection that was silent for a second, and for whatever is behind it. A DeleteRecords, a commit, a static member's join or a group's deletion with a burst of writes behind it, or a deletion with 64 KiB of other requests behind it, on such a connection gets a retriable error, and has to be repeated. So is a command with such a burst behind it, if somebody changed its subject during the silence: 12 of 16 deletions by one librdkafka handle that also wrote. The connection may hold 64 KiB more meanwhile. A system call for each commit and admin call. Eight bytes in the metadata's log for each command, and up to about 12 MB in each controller. `AdminRequest` and `Receipt` each have a new last field. Racing changes to one subject may take a
 further commit each. One that has waited over a second, and has been overtaken, is answered "timed out" and not made, with the rest of its call. A client that sends a commit or an admin request and hangs up at once may not have it carried out.
 
 **Still open.** The network can deliver the request late and lose the hang-up, or hold it back for over 200 ms more. The node then sees just what it would of a new request: the protocol gives requests no id or time, and
-has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. So is a request with writes on both sides, if the node takes over 5 s to read those ahead, one that is large enough to hide what follows it, and a commit or join whose writes lie behind another large request. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
+has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. So is a request with writes on both sides, if the node takes over 5 s to read those ahead, one that is large enough to hide what follows it, one with a socketful of its own kind behind it, and a commit or join whose writes lie behind another large request. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
 Delete by topic id, and give DeleteRecords an offset, to be safe from that.
 
 **Tests.** `WokenNodeOrdersTest` on real nodes, `AdminRequestTest`, `AbandonedRequestTest`, `LateBytesTest` and `AbandonedGroupRequestTest`. `AbandonedRequestTest.soDoesOneThatArrivesLate…` is expected to fail.

@@ -8,6 +8,7 @@ import static quire.kafka.Requests.produce;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -151,6 +152,26 @@ class AbandonedRequestTest {
 
         client.receive(DeleteRecordsResponseData.class);
         client.receive(MetadataResponseData.class);
+        client.receive(ProduceResponseData.class);
+        assertThat(startOffset()).isZero();
+    }
+
+    @Test
+    void norOneWithManySmallQuestionsBehindIt() throws InterruptedException {
+        write("newer");
+        var requests = new ApiMessage[101];
+        Arrays.fill(
+                requests,
+                new MetadataRequestData()
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("x".repeat(2000)))));
+        requests[0] = deleteBefore(DeleteRecordsRequest.HIGH_WATERMARK);
+
+        sendAheadOfWritesAfterASilence(requests);
+
+        client.receive(DeleteRecordsResponseData.class);
+        for (int i = 1; i < requests.length; i++) {
+            client.receive(MetadataResponseData.class);
+        }
         client.receive(ProduceResponseData.class);
         assertThat(startOffset()).isZero();
     }

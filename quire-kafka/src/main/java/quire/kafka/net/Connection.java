@@ -60,7 +60,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private enum Progress {
         STARTED,
         NEEDS_BYTES,
-        BLOCKED
+        BLOCKED,
+        /** The same, and what is behind the request will decide whether it is carried out. See {@link #presence}. */
+        BLOCKED_IN_DOUBT
     }
 
     final Loop loop;
@@ -236,10 +238,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
             releaseLeftovers();
         }
         // Reading on while a little is blocked saves two system calls, and notices a client that leaves.
-        boolean reading = !gate.isHolding() && (progress == Progress.NEEDS_BYTES || inbox.size() < EARNEST_BYTES);
+        boolean reading = !gate.isHolding() && (progress == Progress.NEEDS_BYTES || inbox.size() < readAheadBytes());
         if (reading != channel.config().isAutoRead()) {
             channel.config().setAutoRead(reading);
         }
+    }
+
+    private int readAheadBytes() {
+        boolean looksForBulk =
+                progress == Progress.BLOCKED_IN_DOUBT && !share.messages().isScarce();
+        return EARNEST_BYTES + (looksForBulk ? Inbox.BULK_BYTES : 0);
     }
 
     private void startUntilBlocked() {
@@ -275,7 +283,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         if (!intake.hasReservation() && !mayBegin(lane)) {
             intake.stopWaiting();
-            return Progress.BLOCKED;
+            boolean inDoubt = whole && route.doesHarmLate() && lateBytes.startOfLastSilence() != null;
+            return inDoubt ? Progress.BLOCKED_IN_DOUBT : Progress.BLOCKED;
         }
         if (share.time() instanceof LoopTime time && whole && time.mustWait(attend)) {
             return Progress.BLOCKED;

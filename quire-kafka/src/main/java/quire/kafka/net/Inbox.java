@@ -22,7 +22,7 @@ final class Inbox {
     static final int PREFIX_BYTES = 8;
     private static final int LENGTH_BYTES = 4;
     /** About what a socket holds. A look-up of thousands of partitions is smaller. */
-    private static final int BULK_BYTES = 64 << 10;
+    static final int BULK_BYTES = 64 << 10;
 
     private final ByteBufAllocator allocator;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
@@ -60,13 +60,15 @@ final class Inbox {
         return bytes.getShort(bytes.readerIndex() + 6);
     }
 
-    /** Whether a write has begun to arrive behind the first frame, or perhaps a large request of another API. */
+    /** Whether a write has begun to arrive behind the first frame, or perhaps a socketful of other APIs' requests. */
     boolean hasBulkBehind(boolean onlyWrites) {
         long at = bytes.readerIndex() + LENGTH_BYTES + frameBytes();
+        long others = 0;
         while (at + PREFIX_BYTES <= bytes.writerIndex()) {
             long length = bytes.getUnsignedInt((int) at);
             short key = bytes.getShort((int) at + LENGTH_BYTES);
-            if (key == ApiKeys.PRODUCE.id || (!onlyWrites && key != apiKey() && length >= BULK_BYTES)) {
+            others += key == apiKey() ? 0 : LENGTH_BYTES + length;
+            if (key == ApiKeys.PRODUCE.id || (!onlyWrites && others >= BULK_BYTES)) {
                 return true;
             }
             at += LENGTH_BYTES + length;
