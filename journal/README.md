@@ -229,6 +229,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [usage-billed-twice-from-an-early-copy](usage-billed-twice-from-an-early-copy.md): a restored disk had counts that had been moved to another share
 - [usage-uncopied-on-a-full-disk](usage-uncopied-on-a-full-disk.md): a start on a full disk, with a node away, left new counts without a copy
 - [usage-of-a-name-without-a-tenant](usage-of-a-name-without-a-tenant.md): it was forgotten with the name's last topic
+- [refused-writes-were-billed](refused-writes-were-billed.md): a tenant paid for every retry while a disk was full or a journal was down
 - [usage-on-a-lost-disk](usage-on-a-lost-disk.md): a lost disk or a retired node took its share of the usage for billing
 - [commands-that-failed-quietly](commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else
 - [a-dry-run-over-its-quota](a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused

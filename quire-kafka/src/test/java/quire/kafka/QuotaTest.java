@@ -16,6 +16,8 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import quire.broker.Outcome;
 import quire.kafka.quota.Usage;
 import quire.model.Change;
@@ -25,6 +27,7 @@ import quire.model.Topic;
 
 class QuotaTest {
     private static final String KILOBYTES_100 = "x".repeat(100_000);
+    private static final int BATCH_BYTES = Requests.batch(KILOBYTES_100).sizeInBytes();
 
     private final SecureServer node = new SecureServer();
     private final Topic orders = node.broker.createTopic("acme.orders", 1);
@@ -132,6 +135,47 @@ class QuotaTest {
     void aTenantThatHasStoredAllThatItMayIsRefusedForGood() {
         node.broker.appendFault = _ -> Outcome.OVER_QUOTA;
         assertThat(SecureServer.errorsIn(write(acme, "acme.orders"))).containsExactly(Errors.POLICY_VIOLATION);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Outcome.class)
+    void aBatchIsBilledOnlyIfItIsAnsweredAsStored(Outcome outcome) {
+        node.broker.appendFault = _ -> outcome;
+
+        write(acme, "acme.orders");
+
+        assertThat(usage().bytesIn()).isEqualTo(outcome.isStored() ? BATCH_BYTES : 0);
+    }
+
+    @Test
+    void withAuthenticationOffABatchIsBilledOnceHoweverOftenItIsRefusedButEachTryUsesTheQuota() {
+        try (TestServer open = new TestServer();
+                RawClient client = new RawClient(open.port)) {
+            open.broker.createTopic("acme.orders", 1);
+            limit(open, "acme", Map.of());
+            for (Outcome refusal : List.of(Outcome.DISK_FULL, Outcome.UNAVAILABLE, Outcome.TIMED_OUT)) {
+                open.broker.appendFault = _ -> refusal;
+                write(client, "acme.orders");
+            }
+            open.broker.appendFault = _ -> Outcome.OK;
+            write(client, "acme.orders");
+            assertThat(open.server.accounts().usage("acme").bytesIn()).isEqualTo(BATCH_BYTES);
+
+            limit(open, "acme", Map.of(Quota.BYTES_IN, 100L));
+            open.broker.appendFault = _ -> Outcome.DISK_FULL;
+            assertThat(write(client, "acme.orders").throttleTimeMs()).isGreaterThan(900_000);
+        }
+    }
+
+    @Test
+    void aProducerThatWantsNoReplyAndLeavesIsBilledAllTheSame() {
+        acme.send(
+                Requests.produce("acme.orders", 0, Requests.batch(KILOBYTES_100))
+                        .setAcks((short) 0),
+                Requests.PRODUCE_BY_NAME);
+        acme.close();
+
+        TestServer.await("it is billed", () -> usage().bytesIn() == BATCH_BYTES);
     }
 
     @Test

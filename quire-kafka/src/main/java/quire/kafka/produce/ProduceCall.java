@@ -218,7 +218,7 @@ final class ProduceCall {
             write.refuse(Errors.LEADER_NOT_AVAILABLE, null);
         } else {
             exchange.noteServed();
-            exchange.allowance().chargeWrite(topic, batch.length);
+            write.bill = exchange.allowance().chargeWrite(topic, batch.length);
             if (wantsReply && Batches.producerId(batch) >= 0) {
                 exchange.spareConnection();
             }
@@ -299,6 +299,7 @@ final class ProduceCall {
         boolean sendsAway = false;
         for (Write write : writes) {
             write.noteAnswer();
+            write.billIfStored();
             if (write.failed()) {
                 write.explainFailure(response, exchange.version(), directory);
                 // A close is the only way to make a producer that reads no replies look for the leader again.

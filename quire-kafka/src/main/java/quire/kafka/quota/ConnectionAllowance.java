@@ -122,17 +122,27 @@ public final class ConnectionAllowance {
         }
     }
 
-    /** A tenant's own request has been held against its quota already, so the batch is only added to its bill. */
-    public void chargeWrite(Topic topic, int bytes) {
-        if (own != null) {
-            own.count(Quota.BYTES_IN, bytes);
-        } else if (isMetered()) {
-            writer = charge(accounts.of(topic.tenant()), Quota.BYTES_IN, bytes, writer);
+    /**
+     * Holds a batch against its topic's quota, unless a tenant's own request has been held against that already.
+     *
+     * @return what adds the batch to the bill, once it is stored; null if nobody is billed
+     */
+    public @Nullable Runnable chargeWrite(Topic topic, int bytes) {
+        if (own == null && !isMetered()) {
+            return null;
         }
+        Account account = accountOf(topic);
+        if (own == null) {
+            account.owe(Quota.BYTES_IN, bytes);
+            writer = toWatch(account, Quota.BYTES_IN, writer);
+        }
+        return () -> account.count(Quota.BYTES_IN, bytes);
     }
 
     public void chargeRead(Topic topic, int bytes) {
-        reader = charge(accountOf(topic), Quota.BYTES_OUT, bytes, reader);
+        Account account = accountOf(topic);
+        account.spend(Quota.BYTES_OUT, bytes);
+        reader = toWatch(account, Quota.BYTES_OUT, reader);
     }
 
     /** A search inside a batch costs what reading it would, were it not compressed. Any thread may call this. */
@@ -205,9 +215,8 @@ public final class ConnectionAllowance {
         return own != null ? own : accounts.of(topic.tenant());
     }
 
-    /** Returns the account to watch from now on. */
-    private static Account charge(Account account, Quota rate, int bytes, @Nullable Account watched) {
-        account.spend(rate, bytes);
+    /** Of an account that has just been charged and the one that was watched, the one to watch from now on. */
+    private static Account toWatch(Account account, Quota rate, @Nullable Account watched) {
         return watched != null && owesMore(watched, account, rate) ? watched : account;
     }
 
