@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.ServingState;
 import quire.model.Change;
 import quire.model.Topic;
@@ -80,6 +81,28 @@ class FetchTest {
         for (RawClient each : crowd) {
             assertThat(values(each.receive(FetchResponseData.class))).containsExactly("paid");
             each.close();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A fetch that has waited in vain for memory is answered without messages")
+    void norIsItEmptyIfMemoryStaysScarce() throws InterruptedException {
+        write(producer, ORDERS, 0, batch("paid"));
+        node.broker.readsFromDisk = true;
+        node.broker.diskTurn = new CompletableFuture<>();
+        var crowd = Stream.generate(() -> new RawClient(node.port)).limit(8).toList();
+        crowd.forEach(RawClient::ping);
+
+        crowd.forEach(each -> each.send(fetch(topic, 0).setMaxWaitMs(0)));
+        Thread.sleep(4000);
+        node.broker.diskTurn.complete(true);
+
+        try {
+            assertThat(crowd)
+                    .map(each -> each.receive(FetchResponseData.class))
+                    .allMatch(reply -> firstError(reply) != Errors.NONE || !values(reply).isEmpty());
+        } finally {
+            crowd.forEach(RawClient::close);
         }
     }
 
