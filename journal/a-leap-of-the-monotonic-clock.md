@@ -11,4 +11,4 @@ A first version allowed a minute, and a tester of it lost a message of 8 s from 
 **Cost.** If a node is paused for over a second and then leads without having heard another leader, messages are kept longer by the rest of the pause. A leap can still take a message up to a second early,
 and a clock that runs fast all the time is still believed.
 
-**Test.** `ClockLeapTest`.
+**Test.** `ClockLeapTest`. `norDoManyLeaps` is expected to fail: a node has no second clock to tell it how much of a gap was real.

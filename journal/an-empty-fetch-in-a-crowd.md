@@ -8,4 +8,4 @@
 
 **Cost.** Such a fetch can take up to 2 s in a crowd, and holds up the requests behind it. If there is still no memory by then, it is answered without messages, with the true end, as any other is.
 
-**Test.** `FetchTest.aFetchThatMayNotWaitForMessages…`.
+**Test.** `FetchTest.aFetchThatMayNotWaitForMessages…`. `norIsItEmptyIfMemoryStaysScarce` shows what is left, and is expected to fail.

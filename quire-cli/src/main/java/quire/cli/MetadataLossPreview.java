@@ -30,6 +30,7 @@ final class MetadataLossPreview {
     private final Map<Long, String> keptNames = new HashMap<>();
     private final Map<Long, String> nodesNames = new HashMap<>();
     private final SortedSet<String> forgottenTenants = new TreeSet<>();
+    private final SortedSet<String> displacedTenants = new TreeSet<>();
     private final SortedSet<String> returning = new TreeSet<>();
 
     MetadataLossPreview(CatalogReport kept) {
@@ -85,6 +86,12 @@ final class MetadataLossPreview {
         Set<String> keptTenants = new HashSet<>(kept.tenants());
         ofNode.tenants().stream().filter(name -> !keptTenants.remove(name)).forEach(forgottenTenants::add);
         keptTenants.forEach(name -> returning.add("tenant " + name));
+        ofNode.tenantIds().forEach((name, id) -> {
+            if (!kept.tenantIds().getOrDefault(name, id).equals(id)) {
+                displacedTenants.add(name);
+                returning.add("tenant " + name);
+            }
+        });
         Set<Long> firstPartitions = new HashSet<>();
         ofNode.topics()
                 .forEach(topic ->
@@ -109,6 +116,10 @@ final class MetadataLossPreview {
                                 .formatted(journal, nodes)));
         lines.addAll(fates);
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
+        displacedTenants.forEach(
+                name -> lines.add(
+                        "Tenant " + name
+                                + " IS FORGOTTEN, AND SO IS ITS BILL, since an earlier one had its name. Save `quire tenant usage` first."));
         returning.forEach(what -> lines.add("The deleted " + what + " comes back."));
         if (lines.size() == 1) {
             lines.add("No node knows of a partition or tenant that this lacks.");

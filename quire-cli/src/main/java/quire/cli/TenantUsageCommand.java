@@ -76,15 +76,23 @@ final class TenantUsageCommand implements Callable<Integer> {
         totals.merge(usage.tenant(), usage, Usage::plus);
     }
 
-    /** Returns whether every partition was sized once. */
+    /** Returns whether every node that answered was up to date, and every partition was sized once. */
     private boolean addUp(ClusterReport cluster) {
         totals.clear();
         gaps.clear();
         Set<String> placements = new HashSet<>();
+        boolean allAreCurrent = true;
         var bill = new Bill();
         for (ClusterReport.Node node : cluster.nodes()) {
             try {
                 NodeUsage share = new TenantClient(api.of(node.id(), node.address())).usage(tenant);
+                if (share.stale() && cluster.current()) {
+                    gaps.add(
+                            "Node " + node.id()
+                                    + " hears no controller and may not know whose a name is now, so its share is left out, but for what others have copied.");
+                    allAreCurrent = false;
+                    continue;
+                }
                 share.tenants().forEach(usage -> add(usage.withoutTraffic()));
                 share.shares().forEach(bill::add);
                 placements.add(share.placement());
@@ -107,6 +115,6 @@ final class TenantUsageCommand implements Callable<Integer> {
             gaps.add(
                     "Some partitions are moving or have no leader, so their stored bytes may be missing or counted twice.");
         }
-        return sized;
+        return sized && allAreCurrent;
     }
 }

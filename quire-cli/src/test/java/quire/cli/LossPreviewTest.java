@@ -97,6 +97,29 @@ class LossPreviewTest {
     }
 
     @Test
+    void itNamesATenantWhoseNamesLastOwnerComesBack() {
+        var preview = new MetadataLossPreview(withTenants(10, Map.of("alice", 1L, "bob", 2L)));
+
+        preview.compare(withTenants(20, Map.of("alice", 1L, "bob", 3L)));
+
+        assertThat(preview.describe(survey(Map.of(1, List.of()))))
+                .contains("Tenant bob IS FORGOTTEN, AND SO IS ITS BILL", "tenant bob comes back")
+                .doesNotContain("alice");
+    }
+
+    private static CatalogReport withTenants(long version, Map<String, Long> ids) {
+        return new CatalogReport(
+                new Bookmark(0, 1, version),
+                Map.of(),
+                8,
+                List.of(),
+                List.copyOf(ids.keySet()),
+                List.of(),
+                Map.of(),
+                ids);
+    }
+
+    @Test
     void forLostMetadataItNamesTopicsTenantsAndOffsets() {
         var orders = topic("orders", new CatalogReport.Partition(0, 7));
         var deleted = topic("deleted", new CatalogReport.Partition(PieceIds.lowestOf(1), 7));

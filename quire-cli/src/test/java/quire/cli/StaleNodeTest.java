@@ -36,6 +36,7 @@ class StaleNodeTest {
     private final Queue<ClusterReport> nextReports = new ConcurrentLinkedQueue<>();
     private final AtomicInteger placement = new AtomicInteger();
     private volatile int placementStep;
+    private volatile boolean usageIsStale;
     private volatile ClusterReport report = report(true, seven(Duty.NORMAL, 40));
     private volatile ClusterReport afterOrder = STARTING;
 
@@ -142,6 +143,15 @@ class StaleNodeTest {
         assertThat(quire("tenant usage")).isEqualTo(CommandFailure.FAILED);
     }
 
+    /** It may not have heard that the name has gone to another tenant. */
+    @Test
+    void aShareFromANodeThatHearsNoControllerIsNoBill() {
+        report = report(true, here(1));
+        usageIsStale = true;
+
+        assertThat(quire("tenant usage")).isEqualTo(CommandFailure.FAILED);
+    }
+
     private ClusterReport.Node here(int id) {
         String address = "127.0.0.1:" + (node.getAddress().getPort() - 3);
         return new ClusterReport.Node(id, address, "", NodeState.READY, Duty.NORMAL, true, 0, 0, 0, null);
@@ -157,7 +167,7 @@ class StaleNodeTest {
             report = afterOrder;
         }
         Object answer = switch (exchange.getRequestURI().getPath()) {
-            case "/api/usage" -> new NodeUsage(1, 1, true, List.of(), "p" + placement.addAndGet(placementStep));
+            case "/api/usage" -> usage("p" + placement.addAndGet(placementStep));
             case "/api/cluster" -> Objects.requireNonNullElse(nextReports.poll(), report);
             default -> report;
         };
@@ -166,6 +176,10 @@ class StaleNodeTest {
         try (exchange) {
             exchange.getResponseBody().write(body);
         }
+    }
+
+    private NodeUsage usage(String places) {
+        return new NodeUsage(1, 1, true, List.of(), places, false, List.of(), List.of(), List.of(), usageIsStale);
     }
 
     private static ClusterReport.Node seven(Duty duty, int holds) {

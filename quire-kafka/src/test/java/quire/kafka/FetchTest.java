@@ -100,7 +100,8 @@ class FetchTest {
         try {
             assertThat(crowd)
                     .map(each -> each.receive(FetchResponseData.class))
-                    .allMatch(reply -> firstError(reply) != Errors.NONE || !values(reply).isEmpty());
+                    .allMatch(reply ->
+                            firstError(reply) != Errors.NONE || !values(reply).isEmpty());
         } finally {
             crowd.forEach(RawClient::close);
         }

@@ -3,6 +3,7 @@ package quire.http;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import quire.model.Tenant;
  * @param journals how many there are; 0 from a node that has only the catalog on its disk
  * @param unused the topic numbers that have never been given out, as far as a controller knows
  * @param forks from a halted controller: the journals in which an accepted loss would keep only some nodes' logs, and those nodes
+ * @param tenantIds tell a tenant from others that have had its name; an older node leaves them out
  */
 public record CatalogReport(
         Bookmark bookmark,
@@ -31,8 +33,10 @@ public record CatalogReport(
         List<Topic> topics,
         List<String> tenants,
         List<Lineage.Skip> unused,
-        Map<Integer, List<Integer>> forks) {
+        Map<Integer, List<Integer>> forks,
+        Map<String, Long> tenantIds) {
     public CatalogReport {
+        tenantIds = Objects.requireNonNullElse(tenantIds, Map.of());
         topics = List.copyOf(topics);
     }
 
@@ -43,11 +47,11 @@ public record CatalogReport(
             List<Topic> topics,
             List<String> tenants,
             List<Lineage.Skip> unused) {
-        this(bookmark, nodes, journals, topics, tenants, unused, Map.of());
+        this(bookmark, nodes, journals, topics, tenants, unused, Map.of(), Map.of());
     }
 
     public CatalogReport withForks(Map<Integer, List<Integer>> found) {
-        return new CatalogReport(bookmark, nodes, journals, topics, tenants, unused, found);
+        return new CatalogReport(bookmark, nodes, journals, topics, tenants, unused, found, tenantIds);
     }
 
     /** @param journal where it is written */
@@ -91,13 +95,21 @@ public record CatalogReport(
                                 .mapToObj(index -> partition(state.catalog().routeOf(topic, index)))
                                 .toList()))
                 .toList();
-        List<String> tenants = rows.tenants().stream()
+        List<Tenant> tenants = rows.tenants().stream()
                 .filter(row -> !row.deleted() && !row.name().equals(Tenant.DEFAULTS))
-                .map(Tenant::name)
                 .toList();
         Map<Integer, String> nodes = state.topology().nodes().values().stream()
                 .collect(Collectors.toMap(NodeInfo::id, node -> node.address().toString()));
-        return new CatalogReport(bookmark, nodes, state.topology().journals().size(), topics, tenants, unused);
+        return new CatalogReport(
+                bookmark,
+                nodes,
+                state.topology().journals().size(),
+                topics,
+                tenants.stream().map(Tenant::name).toList(),
+                unused,
+                Map.of(),
+                tenants.stream()
+                        .collect(Collectors.toMap(Tenant::name, row -> row.id().value())));
     }
 
     private static Partition partition(Route route) {

@@ -44,6 +44,7 @@ public record TenantReport(
      * @param kept copies of other nodes' totals, and of those of its own earlier disks
      * @param runs of its own share, as in {@link Share}
      * @param folded likewise
+     * @param stale whether no controller answered it, so that it may have an earlier tenant's totals under a name
      */
     public record NodeUsage(
             int node,
@@ -54,7 +55,8 @@ public record TenantReport(
             boolean copied,
             List<Share> kept,
             List<Tally.Run> runs,
-            List<Long> folded) {
+            List<Long> folded,
+            boolean stale) {
         /** An older node leaves the last fields out. */
         public NodeUsage {
             kept = requireNonNullElse(kept, List.of());
@@ -64,7 +66,7 @@ public record TenantReport(
 
         /** Of a node that has no copies. */
         public NodeUsage(int node, long sinceMillis, boolean saved, List<Usage> tenants, String placement) {
-            this(node, sinceMillis, saved, tenants, placement, false, List.of(), List.of(), List.of());
+            this(node, sinceMillis, saved, tenants, placement, false, List.of(), List.of(), List.of(), false);
         }
 
         /** Its own and those that it keeps. */

@@ -45,6 +45,8 @@ record TenantRoutes(NodeView node, Orders orders) {
 
     Response usage(Request request) {
         String tenant = request.has("tenant") ? request.text("tenant") : null;
+        // Bills can't be worked out again, so they are given without a controller too.
+        boolean stale = !node.broker().sync().join();
         String placement = placement(node.broker().cluster(), tenant);
         SortedMap<String, Usage> usage = new TreeMap<>();
         (tenant == null ? node.accounts().usage() : List.of(node.accounts().usage(tenant)))
@@ -70,7 +72,8 @@ record TenantRoutes(NodeView node, Orders orders) {
                 copied,
                 kept,
                 own.runs(),
-                own.folded()));
+                own.folded(),
+                stale));
     }
 
     /** For all tenants it leaves new topics out, or it would never stand still in a large cluster. */

@@ -208,10 +208,10 @@ public final class CatalogRescue {
     private void takeFrom(Tenant theirs) {
         String name = theirs.name();
         Tenant ours = tenants.getOrDefault(name, catalog.tenants().named(name));
-        if (ours == null && !hasAdoptedTopics(theirs)) {
+        if (ours == null && !tookTheNameAsWeKnowIt(theirs)) {
             return;
         }
-        // A forgotten tenant keeps its id, which its groups' offsets are stamped with.
+        // A forgotten tenant keeps its id, which its bill and its groups' offsets are stamped with.
         Tenant safer = ours != null ? ours : new Tenant(name, List.of(), Map.of()).withId(theirs.id());
         for (var login : safer.logins()) {
             if (!theirs.logins().contains(login)) {
@@ -227,10 +227,10 @@ public final class CatalogRescue {
         }
     }
 
-    private boolean hasAdoptedTopics(Tenant theirs) {
+    private boolean tookTheNameAsWeKnowIt(Tenant theirs) {
         return !theirs.deleted()
-                && theirs.id().owns(catalog.tenants().idOf(theirs.name()).value())
-                && !catalog.topicsOf(theirs.name()).isEmpty();
+                && !theirs.name().equals(Tenant.DEFAULTS)
+                && theirs.id().owns(catalog.tenants().idOf(theirs.name()).value());
     }
 
     private Tenant withLongerCap(Tenant ours, Tenant theirs) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Login;
@@ -96,6 +97,38 @@ class OldCatalogTest {
         suffer(loss, rollBack);
 
         assertThat(tenants().idOf("acme")).matches(id -> id.owns(stamp) && id.owns(TenantId.FIRST.value()));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oneWithNoOlderTopicKeepsItsBillWhenItIsGivenAPassword(Loss loss) {
+        cluster.createPartition("orders");
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        long stamp = tenants().idOf("acme").value();
+        cluster.runFor(ofSeconds(5));
+
+        suffer(loss, rollBack);
+        order(new TenantCommand.PutLogin(SPARE));
+
+        assertThat(requireNonNull(tenants().named("acme")).logins()).containsExactly(SPARE);
+        assertThat(tenants().isSuperseded("acme", stamp)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A name has one bill, and the tenant that comes back takes it")
+    void soDoesOneWhoseNamesLastOwnerComesBack() {
+        cluster.createPartition("acme.orders");
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Delete("acme", true));
+        order(new TenantCommand.Create(new Tenant("acme", List.of(SPARE), Map.of()), 200));
+        long stamp = tenants().idOf("acme").value();
+        cluster.runFor(ofSeconds(5));
+
+        suffer(Loss.WHILE_NODES_RUN, rollBack);
+
+        assertThat(tenants().isSuperseded("acme", stamp)).isFalse();
     }
 
     @ParameterizedTest

@@ -1,0 +1,15 @@
+# After a restore of the controllers, newer tenants lost their bills
+
+**How it showed.** Found by a tester of the operator's tools. A tenant was created after the controllers' backup, and wrote 1 MB. After the restore and an accepted loss, `quire tenant rotate` didn't know it, though the runbook
+says to use that. Creating it again set its bill to 0. And where a name had gone to a new tenant since the backup, that one's bill vanished with the accepted loss, and the preview didn't name it.
+
+**Cause.** Usage is stamped with the tenant's id, and a name keeps only the totals of its present owner. `CatalogRescue` kept a forgotten tenant's id only if it had older topics, for the sake of its offsets.
+
+**Fix.** It now keeps the name and id of every forgotten tenant that took its name as the restored metadata knows it. The tenant has no logins or quotas. The preview tells namesakes apart by their ids.
+
+**Tests.** `OldCatalogTest.oneWithNoOlderTopicKeepsItsBill…` and `LossPreviewTest.itNamesATenantWhoseNamesLastOwner…`.
+
+**Cost.** Such a tenant exists after the loss, so `quire tenant create` refuses its name. The catalog's report over HTTP has a new field.
+
+**Still open.** If a name changed hands after the backup, the later tenant's bill is lost: at once if the earlier one comes back, and otherwise when the name is given out again. Keeping the later id would give the earlier tenant's topics, which come back too, to a stranger.
+Keeping both bills needs totals by id instead of by name in the files, the copies and the command, which we haven't tried. `OldCatalogTest.soDoesOneWhoseNamesLastOwnerComesBack` is expected to fail.
