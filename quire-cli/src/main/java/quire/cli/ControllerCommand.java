@@ -1,6 +1,7 @@
 package quire.cli;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quire.http.ApiClient;
+import quire.http.ApiException;
 import quire.http.ClusterReport;
 import quire.quorum.QuorumStatus;
 
@@ -111,12 +114,31 @@ final class ControllerCommand {
             // leader.
             Voter first =
                     waiting.stream().filter(Voter::needsOperator).findFirst().orElse(waiting.getFirst());
-            api.of(first.node(), first.address()).acceptControllerLoss();
+            ApiClient node = api.of(first.node(), first.address());
+            node.acceptControllerLoss();
+            if (!Poll.until(VERDICT_TIMEOUT, () -> hasStoppedWaiting(first.node(), node))) {
+                throw new CommandFailure(
+                        "the loss is accepted, but controller " + first.node()
+                                + " still waits; see `quire controller list`, and start any that is absent, on an empty disk if need be");
+            }
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(
                     Map.of("nodes", told, "lossAccepted", true),
                     () -> "The controllers go on. Now check `quire status`, and start any node that has stopped.");
             return 0;
+        }
+
+        private static boolean hasStoppedWaiting(int id, ApiClient node) {
+            try {
+                return Voter.of(node.cluster()).stream()
+                        .anyMatch(voter -> voter.node() == id
+                                && voter.status() != null
+                                && voter.status().mayVote());
+            } catch (ConnectException _) {
+                return true; // A node that ran on the lost metadata stops once the controllers have gone on.
+            } catch (IOException | ApiException _) {
+                return false;
+            }
         }
 
         /**

@@ -28,6 +28,7 @@ class AcceptLossTest {
     private final AtomicInteger orders = new AtomicInteger();
     private volatile boolean hasGoneBack;
     private volatile boolean isFirstCatchingUp;
+    private volatile boolean goesOnWaiting;
 
     AcceptLossTest() throws IOException {
         node.createContext("/", this::answer);
@@ -57,6 +58,15 @@ class AcceptLossTest {
     }
 
     @Test
+    void itFailsIfTheControllerStillWaitsAfterwards() {
+        hasGoneBack = true;
+        goesOnWaiting = true;
+
+        assertThat(acceptLoss()).isEqualTo(CommandFailure.FAILED);
+        assertThat(orders).hasValue(1);
+    }
+
+    @Test
     void itRefusesOnceAControllerIsAtWork() {
         assertThat(acceptLoss()).isEqualTo(CommandFailure.FAILED);
         assertThat(orders).hasValue(0);
@@ -73,7 +83,8 @@ class AcceptLossTest {
         boolean isDecided = exchange.getRequestURI().getPath().equals("/api/cluster")
                 && reports.incrementAndGet() > REPORTS_BEFORE_THE_VERDICT;
         List<?> nodes = IntStream.rangeClosed(1, 3)
-                .mapToObj(id -> controller(id, isDecided && hasGoneBack && id == 2))
+                .mapToObj(id ->
+                        controller(id, isDecided && hasGoneBack && id == 2 && (orders.get() == 0 || goesOnWaiting)))
                 .toList();
         byte[] body =
                 new ObjectMapper().writeValueAsBytes(Map.of("current", isDecided && !hasGoneBack, "nodes", nodes));
