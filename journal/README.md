@@ -324,4 +324,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): open; the batch after an accepted loss leaves a gap, which is fatal to it
 - [a-stale-node-bills-the-last-owner](a-stale-node-bills-the-last-owner.md): a cut-off node added a deleted tenant's usage to its successor's bill
 - [a-restore-erases-new-tenants-bills](a-restore-erases-new-tenants-bills.md): tenants that were newer than the controllers' backup lost their bills; still open if a name changed hands
+- [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it
 - [accept-loss-succeeded-while-they-waited](accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on

@@ -86,6 +86,15 @@ public final class ClusterState {
         return audit;
     }
 
+    /** It is 0 until a loss is accepted, in a journal, of metadata or of moved partitions, and changes with each. */
+    public long losses() {
+        return lineage.era().number()
+                + audit.latestId()
+                + topology().journals().stream()
+                        .mapToLong(JournalRow::lossEpoch)
+                        .sum();
+    }
+
     /** For the advancing thread only. */
     public Bookmark bookmark() {
         return new Bookmark(lineage.era().number(), lineage.latest().id(), version);

@@ -64,6 +64,14 @@ public final class Sequencer {
             boolean isNotInLog,
             @Nullable Recalled recalled) {}
 
+    /**
+     * What operators have given up.
+     *
+     * @param epoch the journal's, when it last may have lost entries; 0 if it never has
+     * @param mayPrecedePiece whether the partition may have lost batches before it moved here
+     */
+    public record Losses(int epoch, boolean mayPrecedePiece) {}
+
     private final JournalState committed;
     private final Long2LongOpenHashMap nextOffsets = new Long2LongOpenHashMap();
     private final Map<ProducerKey, ProducerHistory> producers = new HashMap<>();
@@ -79,7 +87,7 @@ public final class Sequencer {
 
     /** @param firstNewProducerId see {@link Topic#firstNewProducerId} */
     public Verdict judge(long partitionId, byte[] batch, long firstNewProducerId, Sender sender) {
-        Fresh fresh = new Fresh(Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId)));
+        Fresh fresh = fresh(partitionId);
         long producerId = Batches.producerId(batch);
         if (producerId < 0) {
             return fresh;
@@ -102,6 +110,35 @@ public final class Sequencer {
         // Once a batch is in, those before it never will be, and librdkafka reports them as delivered.
         boolean isOldest = Batches.baseSequence(batch) == 0 || (mayStartAnywhere && sender.hasGoneBack());
         return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
+    }
+
+    /**
+     * For a batch that {@linkplain Refusal#DOES_NOT_FOLLOW doesn't follow}, though its producer has gone back to it. If the
+     * missing ones may have been acknowledged and then given up, they will never come. Once a producer has written since the
+     * loss, it is held to its sequence again.
+     */
+    public Verdict judgeGap(long partitionId, byte[] batch, Sender sender, Losses losses) {
+        ProducerHistory history = historyOf(new ProducerKey(partitionId, Batches.producerId(batch)));
+        if (history == null
+                && sender.recalled() instanceof Recalled recalled
+                && recalled.row() instanceof Handoff.Producer row) {
+            history = ProducerHistory.handedOff(row, 0, 0);
+        }
+        boolean mayBeLost = history == null
+                ? losses.epoch() > 0 || losses.mayPrecedePiece()
+                : leavesGap(batch, history, sender) && mayPrecede(losses, partitionId, history);
+        return mayBeLost ? fresh(partitionId) : Refusal.DOES_NOT_FOLLOW;
+    }
+
+    private boolean mayPrecede(Losses losses, long partitionId, ProducerHistory history) {
+        return committed.epochBefore(history.position() + 1) < losses.epoch()
+                || (losses.mayPrecedePiece()
+                        && committed.partition(partitionId) instanceof Partition piece
+                        && history.timeMillis() <= piece.bornMillis());
+    }
+
+    private Fresh fresh(long partitionId) {
+        return new Fresh(Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId)));
     }
 
     /** The size of the archive that the batch would one day add a row to, or 0 if it brings the table no new one. */
@@ -127,6 +164,11 @@ public final class Sequencer {
         return sender.reusesSequences()
                 ? history.hasReached(batch)
                 : Batches.baseSequence(batch) == history.nextSequence();
+    }
+
+    private static boolean leavesGap(byte[] batch, ProducerHistory history, Sender sender) {
+        return !follows(batch, history, sender)
+                && (Batches.producerEpoch(batch) != history.epoch() || !history.hasPassed(batch));
     }
 
     private @Nullable MayBeForgotten searchCalledFor(byte[] batch, Partition partition, Sender sender) {
@@ -195,7 +237,10 @@ public final class Sequencer {
         Handoff.Producer row = committed.producers().get(key) instanceof ProducerHistory history
                 ? history.toHandOff(producerId, history.timeMillis())
                 : sender.recalled() instanceof Recalled recalled ? recalled.row() : null;
-        return row == null ? null : new Payload.RestoreProducer(partitionId, row);
+        // After a gap the row begins anew. Restored without its batch, it would pass for one from after the loss.
+        return row == null || leavesGap(batch, ProducerHistory.handedOff(row, 0, 0), sender)
+                ? null
+                : new Payload.RestoreProducer(partitionId, row);
     }
 
     public void appended(Entry entry, Payload.RestoreProducer restored) {

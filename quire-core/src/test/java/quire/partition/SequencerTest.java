@@ -225,6 +225,27 @@ class SequencerTest {
         assertThat(leader.judge(ORDERS, retry, 0, sender())).isInstanceOf(Sequencer.MayBeForgotten.class);
     }
 
+    @Test
+    void anArchivedRowFromBeforeALossAllowsAGapButNoStepBackAndIsNotRestored() {
+        send(1, 0, 0, 3);
+        commit();
+        var row = requireNonNull(state.producers().get(new ProducerKey(ORDERS, 1)))
+                .toHandOff(1, 0);
+        expireAllProducers();
+        var sender = new Sequencer.Sender(true, false, false, new Sequencer.Recalled(row, true));
+        var losses = new Sequencer.Losses(2, false);
+
+        assertThat(leader.judgeGap(ORDERS, batch(1, 0, 5, 1), sender, new Sequencer.Losses(0, false)))
+                .isEqualTo(Refusal.DOES_NOT_FOLLOW);
+        assertThat(leader.judgeGap(ORDERS, batch(1, 0, 2, 2), sender, losses)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
+        assertThat(leader.judgeGap(ORDERS, batch(1, 0, 5, 1), sender, losses)).isEqualTo(new Fresh(3));
+        assertThat(leader.judgeGap(ORDERS, batch(1, 1, 2, 1), sender, losses)).isEqualTo(new Fresh(3));
+        assertThat(leader.restorationFor(ORDERS, batch(1, 0, 5, 1), sender, false))
+                .isNull();
+        assertThat(leader.restorationFor(ORDERS, batch(1, 0, 3, 1), sender, false))
+                .isNotNull();
+    }
+
     /** Three hundred producers every ten minutes for ten days, whose messages are deleted at once. */
     @Test
     void anArchiveLevelsOffThoughProducersKeepComing() {

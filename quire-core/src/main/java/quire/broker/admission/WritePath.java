@@ -11,6 +11,7 @@ import quire.broker.scheduling.FairQueue;
 import quire.broker.status.Telemetry;
 import quire.model.Batches;
 import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.Entry;
 import quire.model.Payload;
 import quire.model.Ticks;
@@ -23,6 +24,7 @@ public final class WritePath {
     private final int journalId;
     private final LeaderLog log;
     private final Sequencer sequencer;
+    private final ClusterState cluster;
     private final Catalog catalog;
     private final SpaceAdmission spaceAdmission;
     private final InFlightWrites inFlight;
@@ -36,7 +38,7 @@ public final class WritePath {
             int journalId,
             LeaderLog log,
             Sequencer sequencer,
-            Catalog catalog,
+            ClusterState cluster,
             SpaceAdmission spaceAdmission,
             InFlightWrites inFlight,
             OutOfSequenceWrites outOfSequence,
@@ -46,7 +48,8 @@ public final class WritePath {
         this.journalId = journalId;
         this.log = log;
         this.sequencer = sequencer;
-        this.catalog = catalog;
+        this.cluster = cluster;
+        this.catalog = cluster.catalog();
         this.spaceAdmission = spaceAdmission;
         this.inFlight = inFlight;
         this.outOfSequence = outOfSequence;
@@ -116,8 +119,19 @@ public final class WritePath {
             case Sequencer.Repeat(long baseOffset) -> inFlight.awaitRepeat(write, baseOffset);
             case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat, this::submitAgain);
             case Sequencer.MayBeForgotten search -> outOfSequence.recall(write, search, this::submitAgain);
+            case Sequencer.Refusal refusal
+            when refusal == Sequencer.Refusal.DOES_NOT_FOLLOW && outOfSequence.hasGoneBack(write) ->
+                admitNew(write, sequencer.judgeGap(write.pieceId(), write.batch(), sender, lossesOf(write)), sender);
             case Sequencer.Verdict verdict -> admitNew(write, verdict, sender);
         }
+    }
+
+    private Sequencer.Losses lossesOf(ProducedBatch write) {
+        return new Sequencer.Losses(
+                Math.max(
+                        cluster.topology().journal(journalId).lossEpoch(),
+                        cluster.lineage().era().number()),
+                write.route().hasMoved() && cluster.losses() != 0);
     }
 
     private void submitAgain(ProducedBatch write) {

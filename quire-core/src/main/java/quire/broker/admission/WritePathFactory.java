@@ -7,7 +7,7 @@ import quire.broker.LedJournal;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
-import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.JournalKind;
 import quire.model.Penalties;
 import quire.model.Ticks;
@@ -21,7 +21,7 @@ public final class WritePathFactory {
     private final InFlightWindow quietWindow;
     private final InFlightWindow hotWindow;
     private final SpaceAdmission space;
-    private final Catalog catalog;
+    private final ClusterState cluster;
     private final ArchiveReader archives;
     private final BooleanSupplier isDiskBacklogged;
     private final BooleanSupplier isDiskSlow;
@@ -33,7 +33,7 @@ public final class WritePathFactory {
             InFlightWindow quietWindow,
             InFlightWindow hotWindow,
             SpaceAdmission space,
-            Catalog catalog,
+            ClusterState cluster,
             ArchiveReader archives,
             BooleanSupplier isDiskBacklogged,
             BooleanSupplier isDiskSlow,
@@ -43,7 +43,7 @@ public final class WritePathFactory {
         this.quietWindow = quietWindow;
         this.hotWindow = hotWindow;
         this.space = space;
-        this.catalog = catalog;
+        this.cluster = cluster;
         this.archives = archives;
         this.isDiskBacklogged = isDiskBacklogged;
         this.isDiskSlow = isDiskSlow;
@@ -58,7 +58,7 @@ public final class WritePathFactory {
                 journal.id(),
                 log,
                 new Sequencer(journal.replica().state()),
-                catalog,
+                cluster,
                 space,
                 inFlightWrites(journal, view),
                 new OutOfSequenceWrites(view, archives, searches, telemetry),

@@ -155,7 +155,7 @@ public final class Engine implements Broker {
                 quietWindow,
                 hotWindow,
                 spaceAdmission,
-                catalog,
+                cluster,
                 history::readArchive,
                 store::isBacklogged,
                 backlogReads::isDiskSlow,

@@ -57,10 +57,6 @@ final class LossMarks {
 
     /** It changes with every loss that is accepted, in a journal, of metadata or of moved partitions. */
     static long ofAll(ClusterState cluster) {
-        return cluster.lineage().era().number()
-                + cluster.audit().latestId()
-                + cluster.topology().journals().stream()
-                        .mapToLong(JournalRow::lossEpoch)
-                        .sum();
+        return cluster.losses();
     }
 }
