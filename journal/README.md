@@ -276,6 +276,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [the-seek-after-a-loss](the-seek-after-a-loss.md): the runbook's advice moved a lagging group forward
 - [a-dry-run-audited-as-done](a-dry-run-audited-as-done.md): a tenant could log a change that never happened
 - [look-ups-with-public-certificates](look-ups-with-public-certificates.md): the console trusted only its own node's
+- [an-expired-certificate-keeps-its-journals](an-expired-certificate-keeps-its-journals.md): open; no new client can reach what that node leads
 - [a-running-leader-called-gone](a-running-leader-called-gone.md): `quire status` misread an expired certificate
 - [restarts-under-systemd](restarts-under-systemd.md): five quick exits could have been the last
 - [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good
@@ -310,6 +311,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [sigterm-during-the-start](sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [a-blank-node-answers-for-any-cluster](a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's
 - [a-new-cluster-takes-a-live-ones-id](a-new-cluster-takes-a-live-ones-id.md): after an accepted loss, because one of its addresses had been the other's
+- [an-empty-controller-answers-for-a-live-cluster](an-empty-controller-answers-for-a-live-cluster.md): `quire status` and the bill took a new cluster's controller for a lost one
 - [an-abandoned-request-takes-effect-late](an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name
 - [a-leap-of-the-monotonic-clock](a-leap-of-the-monotonic-clock.md): it expired young messages
 - [an-empty-fetch-in-a-crowd](an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either

@@ -21,4 +21,4 @@ as they are, while a wrong old one empties them.
 A report grows by a few bytes, and by twelve for each caller while its voter has no cluster. No version changes.
 
 **What no node can tell.** A cluster that calls every one of the empty controllers looks just like one that has lost them. The reason for waiting says that accepting the loss takes it over.
-`ReusedAddressTest.thoughNotIfThatClusterIsAlive…` is expected to fail. The live cluster's `status` can also show such a blank node as its own.
+`ReusedAddressTest.thoughNotIfThatClusterIsAlive…` is expected to fail. The live cluster's `status` [no longer shows such a blank node as its own](an-empty-controller-answers-for-a-live-cluster.md).

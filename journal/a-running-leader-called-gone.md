@@ -6,7 +6,7 @@
 
 **Fix.** If a controller has just confirmed that it runs, the status says that it doesn't answer, though the controller has it running. The runbook says to renew, or to put the node in maintenance.
 
-The node doesn't resign by itself. Certificates that were issued together expire together, and a wrong clock looks the same, so that could cut off the clients that are still being served.
+The node [doesn't resign by itself](an-expired-certificate-keeps-its-journals.md). Certificates that were issued together expire together, and a wrong clock looks the same, so that could cut off the clients that are still being served.
 
 **Test.** `DiagnosisTest.aLeaderThatTheControllerHasRunning…`.
 

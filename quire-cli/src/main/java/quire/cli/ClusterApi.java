@@ -27,6 +27,8 @@ final class ClusterApi {
     /** Of the last report, which is where the ids and addresses of single nodes come from. */
     private long clusterId;
 
+    private boolean hasController;
+
     interface Call<T> {
         T on(ApiClient node) throws IOException;
     }
@@ -43,6 +45,7 @@ final class ClusterApi {
     ClusterReport cluster() {
         ClusterReport report = call(ApiClient::cluster);
         clusterId = report.clusterId();
+        hasController = report.current();
         return report;
     }
 
@@ -144,7 +147,7 @@ final class ClusterApi {
     }
 
     ApiClient of(int id, String address) {
-        return new ApiClient(clusterId, id, Bootstrap.parse(address), TIMEOUT, bootstrap.access());
+        return new ApiClient(clusterId, hasController, id, Bootstrap.parse(address), TIMEOUT, bootstrap.access());
     }
 
     <T> T call(Call<T> call) {

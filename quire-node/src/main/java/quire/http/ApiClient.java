@@ -25,10 +25,14 @@ public final class ApiClient {
     /** Names that node's cluster, since every cluster uses the same ids. */
     static final String OF_CLUSTER = "Quire-Cluster";
 
+    /** Says that a controller of that cluster has just answered, so it isn't one whose controllers are empty. */
+    static final String HAS_CONTROLLER = "Quire-Has-Controller";
+
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
     private final Address node;
     private final long clusterId;
+    private final boolean hasController;
     private final @Nullable Integer id;
     private final Access access;
     private final int timeoutMillis;
@@ -43,7 +47,19 @@ public final class ApiClient {
      * @param id a new node may have a lost one's address, and then this one counts as not answering
      */
     public ApiClient(long clusterId, @Nullable Integer id, Address node, Duration timeout, Access access) {
+        this(clusterId, false, id, node, timeout, access);
+    }
+
+    /** @param hasController whether one has just answered. Another cluster's empty controller then counts as not answering too. */
+    public ApiClient(
+            long clusterId,
+            boolean hasController,
+            @Nullable Integer id,
+            Address node,
+            Duration timeout,
+            Access access) {
         this.clusterId = clusterId;
+        this.hasController = hasController;
         this.id = id;
         this.access = access;
         this.node = node;
@@ -141,6 +157,9 @@ public final class ApiClient {
             }
             if (clusterId != 0) {
                 connection.setRequestProperty(OF_CLUSTER, Long.toString(clusterId));
+            }
+            if (hasController) {
+                connection.setRequestProperty(HAS_CONTROLLER, "true");
             }
             access.apply(connection);
             if (body.length > 0) {

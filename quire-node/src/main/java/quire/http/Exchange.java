@@ -151,13 +151,13 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         String id = headers.get(ApiClient.MEANT_FOR);
         String cluster = headers.get(ApiClient.OF_CLUSTER);
         return (id == null || id.equals(Integer.toString(node.broker().nodeId())))
-                && (cluster == null || answersFor(cluster));
+                && (cluster == null || answersFor(cluster, headers.contains(ApiClient.HAS_CONTROLLER)));
     }
 
-    private boolean answersFor(String cluster) {
+    private boolean answersFor(String cluster, boolean hasController) {
         try {
             long clusterId = Long.parseLong(cluster);
-            return clusterId == 0 ? node.clusterId() == 0 : node.answersFor(clusterId);
+            return clusterId == 0 ? node.clusterId() == 0 : node.answersFor(clusterId, hasController);
         } catch (NumberFormatException _) {
             return false;
         }

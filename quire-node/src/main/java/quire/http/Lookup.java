@@ -83,7 +83,7 @@ final class Lookup {
 
     /** Their authority may be in no node's folder, so each node vouches for its own. */
     private static String publicCertificates(NodeView node) {
-        return Survey.askAll(node, false).values().stream()
+        return Survey.askAll(node, false, false).values().stream()
                 .map(NodeReport::publicCertificate)
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining());

@@ -46,8 +46,12 @@ public interface NodeView {
     /** The one that its disk belongs to or is to join, even before it has any metadata; 0 if it doesn't know. */
     long clusterId();
 
-    /** Whether it is that cluster's node. One on an empty disk goes by what its own controllers say. */
-    boolean answersFor(long clusterId);
+    /**
+     * Whether it is that cluster's node. One on an empty disk goes by what its own controllers say.
+     *
+     * @param hasController whether the caller has just heard from a controller of that cluster
+     */
+    boolean answersFor(long clusterId, boolean hasController);
 
     CompletableFuture<BrokerStatus> status();
 

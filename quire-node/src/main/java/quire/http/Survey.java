@@ -65,7 +65,7 @@ record Survey(
      */
     static Survey take(NodeView self, boolean triesLinks) {
         boolean hasController = self.broker().sync().join();
-        Map<Integer, NodeReport> reports = askAll(self, triesLinks && hasController);
+        Map<Integer, NodeReport> reports = askAll(self, hasController, triesLinks && hasController);
         // Again, or the report of a node that has restarted meanwhile would vouch for what its last run had in sync.
         boolean current = hasController && self.broker().sync().join();
         ClusterState cluster = self.broker().cluster();
@@ -86,7 +86,7 @@ record Survey(
         return addresses;
     }
 
-    static Map<Integer, NodeReport> askAll(NodeView self, boolean triesLinks) {
+    static Map<Integer, NodeReport> askAll(NodeView self, boolean hasController, boolean triesLinks) {
         Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
         var busy = new ConcurrentSkipListSet<Integer>();
@@ -98,7 +98,8 @@ record Survey(
                 boolean isFenced = known != null && !known.isRunning();
                 Duration patience = isFenced ? PATIENCE_WITH_THE_FENCED : PATIENCE;
                 if (id != ownId) {
-                    var node = new ApiClient(clusterId, id, address, patience, Access.ofNode(self.tls()));
+                    var node =
+                            new ApiClient(clusterId, hasController, id, address, patience, Access.ofNode(self.tls()));
                     askers.execute(() -> {
                         // Nothing counts on a fenced node, whatever it says.
                         if (ask(id, node, triesLinks && !isFenced, patience, reports) && !isFenced) {

@@ -239,8 +239,8 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         return links.expectedCluster();
     }
 
-    boolean answersFor(long clusterId) {
-        return links.answersFor(clusterId);
+    boolean answersFor(long clusterId, boolean hasController) {
+        return links.answersFor(clusterId, hasController);
     }
 
     Set<Integer> reachedNodes() {

@@ -220,8 +220,8 @@ public final class Node implements NodeView {
     }
 
     @Override
-    public boolean answersFor(long clusterId) {
-        return host.answersFor(clusterId);
+    public boolean answersFor(long clusterId, boolean hasController) {
+        return host.answersFor(clusterId, hasController);
     }
 
     @Override

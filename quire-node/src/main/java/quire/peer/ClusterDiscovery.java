@@ -44,10 +44,14 @@ final class ClusterDiscovery {
                 .orElse(0L);
     }
 
-    /** If the controllers' disks are all empty, only their callers can say whose metadata they have lost. */
-    synchronized boolean suggests(long clusterId) {
+    /**
+     * If the controllers' disks are all empty, only their callers can say whose metadata they have lost.
+     *
+     * @param hasController whether that cluster is known to have a controller at work, and so hasn't lost these
+     */
+    synchronized boolean suggests(long clusterId, boolean hasController) {
         return clusterByController.values().stream().allMatch(named -> named == 0)
-                ? isController && isNamedByMost(0) && clusterByCaller.containsValue(clusterId)
+                ? !hasController && isController && isNamedByMost(0) && clusterByCaller.containsValue(clusterId)
                 : clusterByController.containsValue(clusterId);
     }
 

@@ -133,9 +133,9 @@ public final class PeerLinks implements Network {
      * Whether this node is that cluster's or, while it knows none, has reason to think so. It must then be able to tell that
      * cluster's operator what it waits for. Any thread may call it.
      */
-    public boolean answersFor(long clusterId) {
+    public boolean answersFor(long clusterId, boolean hasController) {
         long own = expectedCluster();
-        return own == 0 ? discovery.suggests(clusterId) : own == clusterId;
+        return own == 0 ? discovery.suggests(clusterId, hasController) : own == clusterId;
     }
 
     /** The one that this node's disk belongs to or is to join; 0 if it doesn't know yet. Any thread may call it. */

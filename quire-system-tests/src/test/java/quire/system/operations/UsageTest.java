@@ -9,6 +9,9 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.http.Access;
+import quire.http.ApiClient;
+import quire.model.Address;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
@@ -172,6 +175,35 @@ class UsageTest {
             assertThat(clusterOf(stranger))
                     .isEqualTo(clusterOf(other.node(1)))
                     .isNotEqualTo(clusterOf(cluster.node(1)));
+        }
+    }
+
+    /** Empty controllers answer for their callers' cluster, in case it has lost them. This one plainly hasn't. */
+    @Test
+    void anotherClustersEmptyControllerDoesNotAnswerForALostOne() throws IOException {
+        long clusterId = Long.parseLong(clusterOf(cluster.node(2)));
+        NodeProcess lost = cluster.node(1);
+        lost.kill();
+        try (TestCluster other = TestCluster.ofNodes(3).set("journals", 1).start()) {
+            other.killAll();
+            other.nodes().forEach(node -> Directories.delete(node.data()));
+            other.node(1).moveTo(lost.port());
+            other.node(1).start();
+            other.node(2).start();
+            var asIfLost = new ApiClient(
+                    clusterId, 1, new Address(lost.host(), lost.port()), Duration.ofSeconds(5), Access.OPEN);
+            Await.until(
+                    "it has been called",
+                    Duration.ofMinutes(1),
+                    () -> asIfLost.node(false).id() == 1);
+
+            var status = new ObjectMapper()
+                    .readTree(cluster.quire("status", "--json").out());
+            Result usage = cluster.quire("tenant", "usage", "shop");
+
+            assertThat(status.at("/nodes/0/state").asText()).isEqualTo("DOWN");
+            assertThat(usage.err()).contains("Node 1 doesn't answer");
+            assertThat(usage.exitCode()).isEqualTo(1);
         }
     }
 
