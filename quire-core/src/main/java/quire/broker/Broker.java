@@ -84,7 +84,8 @@ public interface Broker {
     int CANNOT_GO_BACK = -2;
 
     /**
-     * Gives one result for each command, once {@link #cluster} shows their effect. Never fails.
+     * Gives one result for each command, once {@link #cluster} shows their effect. Never fails. A tenant's deletion
+     * with its topics waits as {@link #deleteTopics} does.
      *
      * @param presence of the client. A command whose client may have given up doesn't take effect after a later one about
      *     the same subject.

@@ -10,6 +10,8 @@ import java.util.Objects;
  */
 public record AdminResult(Code code, long value, String message) {
     public static final AdminResult OK = ok(0);
+    public static final AdminResult UNHEARD =
+            refused(Code.TIMED_OUT, "it is deleted, but a leader that may still serve it has not heard so");
 
     public enum Code implements Coded {
         OK(0),

@@ -16,6 +16,7 @@ public final class ClusterState {
     private volatile Routing routing = Routing.EMPTY;
     private volatile long clusterId;
     private volatile long version;
+    private volatile long snapshotVersion;
     private volatile long nextProducerId;
     private volatile Set<Integer> retiredNodes = Set.of();
     private Receipts receipts = new Receipts();
@@ -60,6 +61,11 @@ public final class ClusterState {
 
     public long version() {
         return version;
+    }
+
+    /** Of the latest snapshot that this copy jumped to. It has seen each commit since. */
+    public long snapshotVersion() {
+        return snapshotVersion;
     }
 
     public long nextProducerId() {
@@ -275,6 +281,7 @@ public final class ClusterState {
         audit = in.struct(PieceAudit::read);
         retiredNodes = Collections.unmodifiableSet(new TreeSet<>(in.list(ByteReader::int32)));
         in.struct(catalog.forgotten()::advanceTo);
+        snapshotVersion = newVersion;
         version = newVersion;
         return true;
     }

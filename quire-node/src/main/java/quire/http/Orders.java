@@ -40,7 +40,9 @@ record Orders(NodeView node) {
             case TIMED_OUT ->
                 new ApiException(
                         ApiException.UNAVAILABLE,
-                        "no controller answered, though it may yet take effect; see `quire status`");
+                        result.equals(AdminResult.UNHEARD)
+                                ? result.message() + "; see `quire status`"
+                                : "no controller answered, though it may yet take effect; see `quire status`");
             case THROTTLED -> new ApiException(ApiException.UNAVAILABLE, result.message());
             case ALREADY_EXISTS, INVALID, TOO_FEW_NODES, OVER_QUOTA ->
                 new ApiException(ApiException.CONFLICT, result.message());

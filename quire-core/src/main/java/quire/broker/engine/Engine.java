@@ -201,6 +201,7 @@ public final class Engine implements Broker {
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine(), host::elapsedNanos);
         deletions = new TopicDeletions(nodeId(), cluster, admin, messenger);
+        listeners.add(deletions);
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
         pauses = new PauseWatch(host::elapsedNanos);
         heartbeat = new HeartbeatResponder(
@@ -488,6 +489,9 @@ public final class Engine implements Broker {
     @Override
     public CompletableFuture<List<AdminResult>> administer(
             List<AdminCommand> commands, long timeoutMillis, Presence presence) {
+        if (commands.stream().anyMatch(TopicDeletions::takesTopicsWithATenant)) {
+            return onEngine(result -> deletions.delete(commands, timeoutMillis, presence, result::complete));
+        }
         return onEngine(result -> admin.call(commands, timeoutMillis, presence, result::complete));
     }
 

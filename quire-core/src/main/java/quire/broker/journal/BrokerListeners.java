@@ -7,7 +7,7 @@ import quire.broker.Broker;
 import quire.broker.ServingState;
 import quire.model.Topic;
 
-/** Passes each event on to all of the front end's listeners. */
+/** Passes each event on to all listeners, most of which are the front end's. */
 public final class BrokerListeners implements Broker.Listener {
     private final List<Broker.Listener> all = new CopyOnWriteArrayList<>();
 

@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.Presence;
-import quire.model.Routes;
+import quire.model.Route;
+import quire.model.TenantCommand;
 import quire.model.Ticks;
 import quire.model.Topic;
 import quire.model.Topology;
@@ -24,14 +27,12 @@ import quire.protocol.ControlMessage.VersionQuery;
  * topic that it finds there. Every node that leads is asked, so it doesn't matter where the partitions are or are moving to.
  * The call has left its {@link AdminCallQueue} by then, and holds up no other.
  */
-public final class TopicDeletions {
-    private static final AdminResult UNHEARD = AdminResult.refused(
-            AdminResult.Code.TIMED_OUT, "it is deleted, but a leader that may still serve it has not heard so");
-
+public final class TopicDeletions implements Broker.Listener {
     private final int self;
     private final ClusterState cluster;
     private final AdminCalls admin;
     private final Network network;
+    private final Set<Deletion> unanswered = new HashSet<>();
     private final List<Deletion> waiting = new ArrayList<>();
     private long tick;
 
@@ -42,13 +43,19 @@ public final class TopicDeletions {
         this.network = network;
     }
 
+    public static boolean takesTopicsWithATenant(AdminCommand command) {
+        return command instanceof TenantCommand.Delete delete && delete.withTopics();
+    }
+
     public void delete(
-            List<AdminCommand.DeleteTopic> commands,
+            List<? extends AdminCommand> commands,
             long timeoutMillis,
             Presence presence,
             Consumer<List<AdminResult>> done) {
         var deletion = new Deletion(commands, tick + Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)), done);
+        unanswered.add(deletion);
         admin.call(List.copyOf(commands), timeoutMillis, presence, results -> {
+            unanswered.remove(deletion);
             if (results.stream().noneMatch(AdminResult::isOk)) {
                 done.accept(results);
                 return;
@@ -58,6 +65,14 @@ public final class TopicDeletions {
             answerReady();
             ask(deletion.unheard);
         });
+    }
+
+    /** Until it is gone a topic can move and grow, and a tenant can get more. Its routes are dropped just after this. */
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        if (before != null && after == null) {
+            unanswered.forEach(deletion -> deletion.noteJournalsOf(before));
+        }
     }
 
     public void nodeHas(int node, long version) {
@@ -88,7 +103,7 @@ public final class TopicDeletions {
             if (isHeard || tick > deletion.deadlineTick) {
                 waiting.remove(deletion);
                 deletion.done.accept(deletion.results.stream()
-                        .map(result -> result.isOk() && !isHeard ? UNHEARD : result)
+                        .map(result -> result.isOk() && !isHeard ? AdminResult.UNHEARD : result)
                         .toList());
             }
         }
@@ -102,22 +117,42 @@ public final class TopicDeletions {
         long version;
         boolean lacksALeader;
 
-        private final List<Topic> topics = new ArrayList<>();
-        private final Routes routes = cluster.catalog().routes();
-        private final boolean knowsAllTopics;
+        private final long firstVersion = cluster.version();
+        private final Set<Long> topics = new HashSet<>();
+        private final Set<String> tenants = new HashSet<>();
+        private final BitSet journals = new BitSet();
+        private boolean knowsAllSubjects = true;
         private @Nullable Topology topology;
         private List<Term> terms = List.of();
-        private @Nullable BitSet journals;
 
-        Deletion(List<AdminCommand.DeleteTopic> commands, long deadlineTick, Consumer<List<AdminResult>> done) {
+        Deletion(List<? extends AdminCommand> commands, long deadlineTick, Consumer<List<AdminResult>> done) {
             this.deadlineTick = deadlineTick;
             this.done = done;
-            for (AdminCommand.DeleteTopic command : commands) {
-                if (cluster.catalog().topic(command.number()) instanceof Topic topic) {
-                    topics.add(topic);
+            Catalog catalog = cluster.catalog();
+            for (AdminCommand command : commands) {
+                switch (command) {
+                    case AdminCommand.DeleteTopic(long number)
+                    when catalog.topic(number) instanceof Topic topic -> topics.add(topic.number());
+                    case TenantCommand.Delete(String name, boolean _)
+                    when catalog.tenants().named(name) != null
+                            || catalog.newestTopicsOf(name).findAny().isPresent() -> tenants.add(name);
+                    default -> knowsAllSubjects = false;
                 }
             }
-            knowsAllTopics = topics.size() == commands.size();
+        }
+
+        void noteJournalsOf(Topic gone) {
+            if (!topics.contains(gone.number()) && !tenants.contains(gone.tenant())) {
+                return;
+            }
+            for (int index = 0; index < gone.partitionCount(); index++) {
+                Route route = cluster.catalog().routeOf(gone, index);
+                journals.set(route.journal());
+                if (route.hasMoved()) {
+                    // That one may never have heard of the move.
+                    journals.set(route.from());
+                }
+            }
         }
 
         /** A new leader must have heard of its own election too, since until then its predecessor can still commit. */
@@ -142,17 +177,9 @@ public final class TopicDeletions {
             lacksALeader = now.journals().stream().anyMatch(row -> !row.hasLeader() && mayUse(row.id()));
         }
 
-        /** Only a journal without a leader makes it look at these topics' partitions, and only once. */
+        /** A snapshot doesn't say where a deleted topic was last. */
         private boolean mayUse(int journal) {
-            if (journals == null) {
-                journals = new BitSet();
-                for (Topic topic : topics) {
-                    for (int index = 0; index < topic.partitionCount(); index++) {
-                        journals.set(routes.of(topic, index).journal());
-                    }
-                }
-            }
-            return !knowsAllTopics || journals.get(journal);
+            return journals.get(journal) || !knowsAllSubjects || cluster.snapshotVersion() > firstVersion;
         }
     }
 

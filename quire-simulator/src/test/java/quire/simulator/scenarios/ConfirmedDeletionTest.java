@@ -6,17 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Presence;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
 import quire.protocol.ControlMessage.AdminRequest;
+import quire.protocol.ControlMessage.Backlog;
 import quire.simulator.Attempt;
+import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 
 /** A topic is deleted while metadata is slow to reach its leader. */
@@ -91,7 +93,6 @@ class ConfirmedDeletionTest extends OneJournalStory {
     }
 
     @Test
-    @ExpectedToFail("A tenant's deletion doesn't wait for the leaders")
     void noMessageIsServedAfterItsTenantsDeletionEither() {
         cluster.administer(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 1));
         var invoices = cluster.createPartitionOn("acme.invoices", Map.of(), List.of(a, b, c));
@@ -111,13 +112,9 @@ class ConfirmedDeletionTest extends OneJournalStory {
     }
 
     @Test
-    @ExpectedToFail("The node looks for the partition where it was when the call began")
     void norIsItConfirmedIfAPartitionMovesMeanwhileIntoAJournalThatIsCutOff() {
         var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
-        var asked = cluster.nodes().subList(0, 3).stream()
-                .filter(node -> node != cluster.activeController())
-                .findFirst()
-                .orElseThrow();
+        var asked = aVoterThatIsNotActive();
         var late = cluster.network()
                 .hold(sent -> sent.from() == asked.id()
                         && sent.message() instanceof AdminRequest request
@@ -132,6 +129,69 @@ class ConfirmedDeletionTest extends OneJournalStory {
         cluster.runFor(ofSeconds(21));
 
         assertThat(cluster.await(deleted)).extracting(AdminResult::code).containsExactly(AdminResult.Code.TIMED_OUT);
+    }
+
+    @Test
+    void norIfItHasMovedOutOfOneThatNeverHeardSo() {
+        var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
+        orders.produce("old").awaitAcknowledged();
+        List.of(a, b, c).forEach(cluster.network()::holdMetadataFor);
+        orders.routeTo(other.journal());
+        cluster.runFor(ofMillis(100));
+        cutOffTheJournal();
+
+        var deleted = startDeletingOrders();
+        cluster.runFor(ofSeconds(11));
+
+        assertThat(fetchFromTheOldLeader()).contains(List.of("old"));
+        assertThat(cluster.await(deleted)).containsExactly(AdminResult.UNHEARD);
+    }
+
+    @Test
+    void norIfTheNodeLearnsOfTheMoveAndTheDeletionOnlyFromASnapshot() {
+        var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
+        var asked = aVoterThatIsNotActive();
+        var commits = cluster.network().holdMetadataFor(asked);
+        other.routeTo(orders.journal());
+        cutOffTheJournal();
+        var deleted = asked.broker()
+                .deleteTopics(List.of(new AdminCommand.DeleteTopic(other.topic().number())), 20_000, Presence.CERTAIN);
+        cluster.runFor(ofMillis(100));
+
+        var active = cluster.activeController().broker();
+        var snapshot = new Backlog(active.cluster().snapshot(), List.of());
+        asked.broker()
+                .receive(
+                        Objects.requireNonNull(
+                                        active.cluster().topology().nodes().get(active.nodeId()))
+                                .member(),
+                        snapshot);
+        commits.deliver();
+        cluster.runFor(ofSeconds(21));
+
+        assertThat(cluster.await(deleted)).containsExactly(AdminResult.UNHEARD);
+    }
+
+    @Test
+    void aTenantsDeletionWaitsOnlyForTheLeaderlessJournalsThatItUses() {
+        cluster.createPartitionOn("acme.invoices", Map.of(), List.of(a, b, c));
+        cluster.createPartitionOn("shop.carts", Map.of(), cluster.nodes().subList(0, 3));
+        cutOffTheJournal();
+
+        var broker = cluster.activeController().broker();
+        var acme = broker.administer(List.of(new TenantCommand.Delete("acme", true)), 10_000);
+        var shop = broker.administer(List.of(new TenantCommand.Delete("shop", true)), 10_000);
+        cluster.runFor(ofSeconds(11));
+
+        assertThat(cluster.await(acme)).containsExactly(AdminResult.UNHEARD);
+        assertThat(cluster.await(shop)).allMatch(AdminResult::isOk);
+    }
+
+    private SimulatedNode aVoterThatIsNotActive() {
+        return cluster.nodes().subList(0, 3).stream()
+                .filter(node -> node != cluster.activeController())
+                .findFirst()
+                .orElseThrow();
     }
 
     /** The front end first looks for the topic in its node's catalog. */
