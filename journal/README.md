@@ -328,3 +328,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-restore-erases-new-tenants-bills](a-restore-erases-new-tenants-bills.md): tenants that were newer than the controllers' backup lost their bills; still open if a name changed hands
 - [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it
 - [accept-loss-succeeded-while-they-waited](accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on
+- [a-straggler-erases-a-last-bill](a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
+- [a-commit-in-a-forgotten-partition](a-commit-in-a-forgotten-partition.md): it stopped `group describe` and `group seek`; the lag after a loss is still open
+- [a-local-cluster-in-maintenance](a-local-cluster-in-maintenance.md): `cluster up` waited for a node that is never ready
+- [up-on-a-running-cluster](up-on-a-running-cluster.md): it saved settings without applying them
+- [until-end-of-a-deleted-topic](until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
+- [a-quota-called-tenant](a-quota-called-tenant.md): an unknown quota passed for the tenant's name

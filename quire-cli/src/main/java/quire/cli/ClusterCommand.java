@@ -129,7 +129,18 @@ final class ClusterCommand {
                         "%s holds a cluster of %d nodes from port %d; delete it or choose another --dir"
                                 .formatted(folder.dir, before.nodes(), before.port()));
             }
-            return before.withNodes(count).setAll(settings);
+            LocalLayout after = before.withNodes(count).setAll(settings);
+            if (before.ids().stream().anyMatch(id -> new LocalNode(before, id).isRunning())) {
+                if (secure && !new LocalSecurity(before).isOn()) {
+                    throw new CommandFailure("the nodes in " + folder.dir
+                            + " are running without security; stop them first, with `quire cluster down`");
+                }
+                if (!after.settings().equals(before.settings())) {
+                    throw new CommandFailure("the nodes in " + folder.dir
+                            + " are running; change their settings with `quire cluster restart --set`");
+                }
+            }
+            return after;
         }
     }
 

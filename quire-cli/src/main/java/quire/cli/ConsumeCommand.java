@@ -39,6 +39,7 @@ import picocli.CommandLine.Parameters;
           quire topic consume acme.orders --group acme.billing""")
 final class ConsumeCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final int QUIET_POLLS = 25;
 
     @Parameters(paramLabel = "TOPIC")
     String topic;
@@ -157,6 +158,7 @@ final class ConsumeCommand implements Callable<Integer> {
     private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer)
             throws InterruptedException {
         var out = new PrintStream(new BufferedOutputStream(new Stdout()));
+        int quietPolls = 0;
         while (remaining > 0 && !(untilEnd && hasReached(ends, consumer))) {
             var printed = new HashMap<TopicPartition, OffsetAndMetadata>();
             for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
@@ -177,6 +179,19 @@ final class ConsumeCommand implements Callable<Integer> {
             if (group != null && !printed.isEmpty()) {
                 consumer.commitSync(printed);
             }
+            quietPolls = printed.isEmpty() ? quietPolls + 1 : 0;
+            if (untilEnd && quietPolls == QUIET_POLLS) {
+                requireStillThere(ends, consumer);
+                quietPolls = 0;
+            }
+        }
+    }
+
+    /** A consumer waits for ever for a topic that is gone, or a cluster that is. */
+    private void requireStillThere(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
+        Map<TopicPartition, Long> now = consumer.endOffsets(partitions(consumer));
+        if (ends.entrySet().stream().anyMatch(end -> now.getOrDefault(end.getKey(), 0L) < end.getValue())) {
+            throw new CommandFailure(topic + " was deleted or lost messages while it was read");
         }
     }
 

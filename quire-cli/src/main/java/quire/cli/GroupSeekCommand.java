@@ -57,8 +57,7 @@ final class GroupSeekCommand extends AdminVerb {
 
     @Override
     void run(Admin admin) throws InterruptedException {
-        Map<TopicPartition, OffsetAndMetadata> commits =
-                await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+        Map<TopicPartition, OffsetAndMetadata> commits = Offsets.commits(admin, group);
         Map<TopicPartition, Long> committed = Offsets.of(commits);
         var moves = new ArrayList<Move>();
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();

@@ -109,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
         var waiting = new ArrayList<>(awaited);
         boolean ready = Poll.until(timeout, () -> {
             awaited.forEach(this::requireRunning);
-            while (!waiting.isEmpty() && waiting.getFirst().isReady()) {
+            while (!waiting.isEmpty() && waiting.getFirst().hasStarted()) {
                 waiting.removeFirst();
             }
             waiting.stream()

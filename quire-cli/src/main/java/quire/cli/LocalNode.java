@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import quire.broker.status.Readiness;
 import quire.http.ApiClient;
 
 /** The process of one node in a {@link LocalCluster}, whether this JVM started it or an earlier one did. */
@@ -88,6 +89,14 @@ public final class LocalNode {
     /** Whether it runs and {@code /health/ready} says so. */
     public boolean isReady() {
         return isRunning() && whyNotReady().isEmpty();
+    }
+
+    /** One in maintenance is never ready, and stays in it across restarts. */
+    boolean hasStarted() {
+        return isRunning()
+                && whyNotReady()
+                        .filter(why -> !why.equals(Readiness.IN_MAINTENANCE))
+                        .isEmpty();
     }
 
     Optional<String> whyNotReady() {

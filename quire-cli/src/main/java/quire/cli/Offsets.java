@@ -4,11 +4,14 @@ import static quire.cli.KafkaClients.await;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -20,7 +23,19 @@ final class Offsets {
     private Offsets() {}
 
     static Map<TopicPartition, Long> committed(Admin admin, String group) throws InterruptedException {
-        return of(await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+        return of(commits(admin, group));
+    }
+
+    /** Lost metadata can leave a commit in a partition that is gone, whose offsets a client would ask for in vain. */
+    static Map<TopicPartition, OffsetAndMetadata> commits(Admin admin, String group) throws InterruptedException {
+        var commits = new HashMap<>(await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+        Set<String> topics =
+                commits.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
+        Map<String, TopicDescription> found = await(admin.describeTopics(topics).allTopicNames());
+        commits.keySet()
+                .removeIf(at -> !(found.get(at.topic()) instanceof TopicDescription topic)
+                        || at.partition() >= topic.partitions().size());
+        return commits;
     }
 
     static Map<TopicPartition, Long> of(Map<TopicPartition, OffsetAndMetadata> commits) {

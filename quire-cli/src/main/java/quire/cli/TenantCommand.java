@@ -197,6 +197,10 @@ final class TenantCommand {
 
         @Override
         void run(TenantClient tenants) throws IOException {
+            // In the URL it would pass for the tenant's name.
+            if (limits.containsKey("tenant")) {
+                throw new CommandFailure(CommandFailure.MISUSED, "there is no quota tenant");
+            }
             tenants.setQuotas(name, limits);
             Describe.print(tenants.describe(name), output);
         }

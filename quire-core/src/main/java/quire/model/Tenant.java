@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotas only those that were set explicitly
  * @param suspended whether its logins and all writes to its topics are refused
  * @param deleted the row is kept only for its id, so that the next tenant of this name adopts nothing of the last
- * @param formerId of a deleted row, the id that its tenant had, so that its last bill has nothing of those before it
+ * @param formerId the id that the last tenant had, until the name is given to another, so that its last bill has nothing of those before it
  */
 public record Tenant(
         String name,
@@ -52,9 +52,30 @@ public record Tenant(
         this(name, TenantId.FIRST, logins, false, quotas, false, false);
     }
 
-    /** What is left when the tenant that has this name and id is deleted. */
-    public static Tenant afterDeletion(String name, TenantId id) {
-        return new Tenant(name, id.afterDeletion(), List.of(), false, Map.of(), false, true, id);
+    /** Stands for a name that has no row. */
+    public static Tenant unlisted(String name) {
+        return new Tenant(name, List.of(), Map.of());
+    }
+
+    /** What is left of it. A name can be deleted again, since a client that lingers can make new topics under it. */
+    public Tenant afterDeletion() {
+        return new Tenant(
+                name, id.afterDeletion(), List.of(), false, Map.of(), false, true, hasLastBill() ? formerId : id);
+    }
+
+    /** A row for whoever uses the name after its deletion. It takes a login or a quota to make that another tenant. */
+    public Tenant revived() {
+        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, false, formerId);
+    }
+
+    private boolean hasLastBill() {
+        return deleted || !formerId.equals(TenantId.FIRST);
+    }
+
+    /** Each deletion raises the id by one. */
+    boolean billsFor(long stamp) {
+        return id.owns(stamp)
+                || (hasLastBill() && (formerId.owns(stamp) || (formerId.value() < stamp && stamp < id.value())));
     }
 
     public static boolean isLegalName(String name) {
@@ -79,11 +100,11 @@ public record Tenant(
     }
 
     private Tenant withLogins(List<Login> newLogins) {
-        return new Tenant(name, id, newLogins, hasHadLogin, quotas, suspended, deleted, formerId);
+        return new Tenant(name, id, newLogins, hasHadLogin, quotas, suspended, deleted);
     }
 
     public Tenant withQuotas(Map<Quota, Long> newQuotas) {
-        return new Tenant(name, id, logins, hasHadLogin, newQuotas, suspended, deleted, formerId);
+        return new Tenant(name, id, logins, hasHadLogin, newQuotas, suspended, deleted);
     }
 
     public Tenant withSuspension(boolean isSuspended) {

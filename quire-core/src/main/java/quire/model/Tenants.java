@@ -41,9 +41,7 @@ public final class Tenants {
 
     /** Whether the stamp is that of a tenant whose name another has had since, even one that has been deleted too. */
     public boolean isSuperseded(String name, long stamp) {
-        return byName.get(name) instanceof Tenant last
-                && !last.id().owns(stamp)
-                && !(last.deleted() && last.formerId().owns(stamp));
+        return byName.get(name) instanceof Tenant last && !last.billsFor(stamp);
     }
 
     /** In no particular order. It may include the row of {@link Tenant#DEFAULTS}. */
@@ -102,7 +100,7 @@ public final class Tenants {
     }
 
     void remove(String name, ClusterState.Observer observer) {
-        put(Tenant.afterDeletion(name, idOf(name)), observer);
+        put(byName.getOrDefault(name, Tenant.unlisted(name)).afterDeletion(), observer);
     }
 
     /** Catches up with a later copy in place, so that no login is ever missing by mistake. */

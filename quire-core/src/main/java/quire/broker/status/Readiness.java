@@ -12,6 +12,8 @@ import quire.model.PieceAudit;
 
 /** Says in words why a node isn't in sync on all its journals, or hasn't finished starting. */
 public final class Readiness {
+    public static final String IN_MAINTENANCE = "in maintenance";
+
     private static final int JOURNALS_NAMED = 5;
 
     private Readiness() {}
@@ -31,7 +33,7 @@ public final class Readiness {
                 if (own != null && !own.isOnDuty()) {
                     reasons.add(
                             own.liveness() == NodeInfo.Liveness.LIVE
-                                    ? "in maintenance"
+                                    ? IN_MAINTENANCE
                                     : own.isRunning() ? "stopping" : "the controller takes this node to be down");
                 }
             }

@@ -89,7 +89,7 @@ final class TenantEditor {
         }
         owned.forEach(topic -> topics.delete(topic.number()));
         if (current(name) != null || !owned.isEmpty() || topics.hasForgottenTopicsOf(name)) {
-            edited.put(name, Tenant.afterDeletion(name, idOf(name)));
+            edited.put(name, row(name).afterDeletion());
             pending.add(new Change.RemoveTenant(name));
         }
         return AdminResult.OK;
@@ -103,8 +103,7 @@ final class TenantEditor {
                 && topics.topicsOf(name).isEmpty()) {
             return notFound(name);
         }
-        Tenant row = tenant != null ? tenant : new Tenant(name, List.of(), Map.of()).withId(idOf(name));
-        return put(change.apply(row));
+        return put(change.apply(row(name).revived()));
     }
 
     private static Tenant withLimits(Tenant row, Map<Quota, Long> limits) {
@@ -146,8 +145,12 @@ final class TenantEditor {
     }
 
     private TenantId idOf(String name) {
-        Tenant tenant = edited.get(name);
-        return tenant == null ? committed.idOf(name) : tenant.id();
+        return row(name).id();
+    }
+
+    private Tenant row(String name) {
+        Tenant tenant = edited.getOrDefault(name, committed.row(name));
+        return tenant == null ? Tenant.unlisted(name) : tenant;
     }
 
     private static AdminResult notFound(String name) {

@@ -87,6 +87,30 @@ class TenantEditorTest {
         return new AdminCommand.CreateTopic(name, partitions, Map.of(), 1);
     }
 
+    /** A producer that is still running makes its topic again. */
+    @Test
+    void aLastBillOutlastsSuspendingAndDeletingStragglersButNotANewOwner() {
+        Tenants tenants = state.catalog().tenants();
+        List<Long> stamps = new ArrayList<>();
+        commit(creation(ACME));
+        stamps.add(idOfAcme());
+        commit(new TenantCommand.Delete("acme", true));
+        stamps.add(idOfAcme());
+
+        commit(topic("acme.again", 1), new TenantCommand.Delete("acme", true));
+        assertThat(stamps).noneMatch(stamp -> tenants.isSuperseded("acme", stamp));
+        commit(topic("acme.again", 1), new TenantCommand.SetSuspended("acme", true));
+        assertThat(stamps).noneMatch(stamp -> tenants.isSuperseded("acme", stamp));
+        commit(new TenantCommand.Delete("acme", true));
+        assertThat(stamps).noneMatch(stamp -> tenants.isSuperseded("acme", stamp));
+
+        commit(topic("acme.new", 1), new TenantCommand.SetSuspended("acme", false));
+        commit(new TenantCommand.PutLogin(new Login("acme", "two")));
+        assertThat(stamps).allMatch(stamp -> tenants.isSuperseded("acme", stamp));
+        commit(new TenantCommand.Delete("acme", true));
+        assertThat(stamps).allMatch(stamp -> tenants.isSuperseded("acme", stamp));
+    }
+
     @Test
     void aRepeatedCreationSucceedsButAnotherPasswordDoesNotTakeTheTenantOver() {
         var usurper = creation(ACME.with(new Login("acme", "two")));

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.http.ClusterReport;
 import quire.model.JournalKind;
 import quire.system.Await;
@@ -80,6 +81,40 @@ class ControllerDiskLossTest {
         cluster.quire("journal", "accept-loss", "--moved", "--yes").checked();
         cluster.quireWithInput("4\n", "produce", "moved").checked();
         assertThat(cluster.quire("consume", "moved", "--until-end").checked()).isEqualTo("1\n2\n3\n4\n");
+    }
+
+    @Test
+    void aCommitInAForgottenPartitionStopsNoGroupCommand() throws IOException {
+        commitInAPartitionThatIsForgotten();
+
+        assertThat(cluster.quire("group", "describe", "readers").checked()).contains("a lag of 0");
+        cluster.quire("group", "seek", "readers", "--to", "start", "--back-only")
+                .checked();
+        assertThat(cluster.quire("group", "describe", "readers").checked()).contains("a lag of 1");
+    }
+
+    @Test
+    @ExpectedToFail("Lag is counted from the commit, though its offset was lost and has been used again")
+    void norDoesItHideNewMessagesFromTheLag() throws IOException {
+        commitInAPartitionThatIsForgotten();
+
+        cluster.quire("topic", "alter", "grown", "--partitions", "2").checked();
+        cluster.quireWithInput("new\n", "produce", "grown", "--partition", "1").checked();
+
+        assertThat(cluster.quire("group", "describe", "readers").checked()).contains("a lag of 1");
+    }
+
+    private void commitInAPartitionThatIsForgotten() throws IOException {
+        writeWhatIsKept();
+        cluster.createTopic("grown", 1);
+        cluster.quireWithInput("first\n", "produce", "grown").checked();
+        cluster.quire("consume", "grown", "--group", "readers", "--until-end").checked();
+        backUpControllers();
+        cluster.quire("topic", "alter", "grown", "--partitions", "2").checked();
+        cluster.quireWithInput("lost\n", "produce", "grown", "--partition", "1").checked();
+        cluster.quire("consume", "grown", "--group", "readers", "--until-end").checked();
+        restoreControllers();
+        acceptTheLossAndCheck();
     }
 
     private void backUpControllers() throws IOException {

@@ -54,6 +54,28 @@ class LocalClusterTest {
     }
 
     @Test
+    void aNodeInMaintenanceHoldsUpNoStart() {
+        cluster("up", "--port", "" + layout.port()).checked();
+        quire("", "maintenance", "enable", "3", "--wait").checked();
+        cluster("down").checked();
+
+        cluster("up").checked();
+
+        quire("", "maintenance", "disable", "3").checked();
+    }
+
+    @Test
+    void upChangesNoSettingBehindTheBackOfRunningNodes() {
+        cluster("up", "--port", "" + layout.port()).checked();
+
+        assertThat(cluster("up", "--set", "rebuild.grace.seconds=5").err()).contains("quire cluster restart");
+        assertThat(cluster("up", "--secure").err()).contains("quire cluster down");
+
+        cluster("up").checked();
+        quire("", "topic", "list").checked();
+    }
+
+    @Test
     void downFindsItsNodesThroughALinkAndFailsIfOneStillRuns(@TempDir Path elsewhere) throws IOException {
         cluster("up", "--port", "" + layout.port()).checked();
         Path link = Files.createSymbolicLink(elsewhere.resolve("link"), dir);

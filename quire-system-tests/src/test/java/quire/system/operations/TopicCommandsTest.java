@@ -231,6 +231,22 @@ class TopicCommandsTest {
     }
 
     @Test
+    void readingUntilTheEndFailsIfTheTopicGoesMeanwhile() {
+        CLUSTER.createTopic("acme.doomed", 1);
+        CLUSTER.quireWithInput(("x".repeat(999) + "\n").repeat(10_000), "produce", "acme.doomed")
+                .checked();
+        String delete = String.join(
+                "' '", Distribution.command(List.of("topic", "delete", "acme.doomed", "-b", CLUSTER.bootstrap())));
+
+        Result cutShort =
+                inShell("consume acme.doomed --until-end", "| (read -r _; '" + delete + "' < /dev/null; wc -l)");
+
+        assertThat(cutShort.out()).contains("Deleted");
+        assertThat(cutShort.exitCode()).isEqualTo(1);
+        assertThat(cutShort.err()).contains("acme.doomed");
+    }
+
+    @Test
     void aMemberThatIsGivenNoPartitionHasReachedTheEnd() {
         CLUSTER.createTopic("acme.single", 1);
         var settings = new HashMap<>(CLUSTER.clientSettings());

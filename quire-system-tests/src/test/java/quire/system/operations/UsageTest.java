@@ -64,6 +64,12 @@ class UsageTest {
     }
 
     @Test
+    void noQuotaIsCalledTenant() {
+        assertThat(cluster.quire("tenant", "quota", "shop", "tenant=5").exitCode())
+                .isEqualTo(2);
+    }
+
+    @Test
     void itOutlastsALostDisk() throws IOException {
         write(100_000);
         long billed = billedBytes();

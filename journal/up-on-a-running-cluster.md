@@ -1,0 +1,9 @@
+# `cluster up` saved settings that the running nodes didn't have
+
+**How it showed.** Found by a tester of the operator's tools. On a running cluster, `up --set` exited 0 and changed nothing until each node's next start. `up --secure` failed after three minutes, and left the command line unable to reach the nodes.
+
+**Cause.** It wrote the new layout, and started only the nodes that were down.
+
+**Fix.** It refuses both before it writes anything, and says what to run instead.
+
+**Test.** `LocalClusterTest.upChangesNoSetting…`. **Cost.** None.
