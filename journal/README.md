@@ -334,3 +334,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [up-on-a-running-cluster](up-on-a-running-cluster.md): it saved settings without applying them
 - [until-end-of-a-deleted-topic](until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
 - [a-quota-called-tenant](a-quota-called-tenant.md): an unknown quota passed for the tenant's name
+- [a-full-queue-lowers-commits](a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors

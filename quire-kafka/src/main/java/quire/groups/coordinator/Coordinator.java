@@ -95,7 +95,8 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
 
     private <T> CompletableFuture<T> askUntil(
             long deadlineNanos, Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
-        CompletableFuture<T> answer = ask(caller, groupId, question);
+        // Joins give up their request memory when their clients leave, so only the queue's own limit bounds them.
+        CompletableFuture<T> answer = ask(caller, groupId, true, question, _ -> false);
         boolean loading = answer.isCompletedExceptionally()
                 && answer.exceptionNow() instanceof CoordinatorLoadInProgressException;
         return loading && System.nanoTime() - deadlineNanos < 0
@@ -111,6 +112,15 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
             String groupId,
             Function<GroupTurn, CompletableFuture<T>> question,
             Predicate<T> safeWhenStale) {
+        return ask(caller, groupId, false, question, safeWhenStale);
+    }
+
+    private <T> CompletableFuture<T> ask(
+            Caller caller,
+            String groupId,
+            boolean refusable,
+            Function<GroupTurn, CompletableFuture<T>> question,
+            Predicate<T> safeWhenStale) {
         Topic topic = shardTopic();
         if (topic == null) {
             return refuse(Errors.NOT_COORDINATOR);
@@ -124,7 +134,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         long quotasVersion = quotasVersion();
         Topology topology = broker.cluster().topology();
         BooleanSupplier holdsAsMuch = running.watchHoldingsOf(Topic.tenantOf(groupId));
-        CompletableFuture<T> asked = hosted.ask(caller, groupId, question)
+        CompletableFuture<T> asked = hosted.ask(caller, groupId, refusable, question)
                 .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion, topic, topology, holdsAsMuch));
         return asked.handle((answer, failure) -> failure == null
                         ? safeWhenStale.test(answer)

@@ -95,9 +95,14 @@ final class HostedShard implements GroupWork {
         return turn;
     }
 
-    /** Any thread. One tenant's questions are put in the order given. */
-    <T> CompletableFuture<T> ask(Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
-        return inTurnOf(Topic.tenantOf(groupId), () -> {
+    /**
+     * Any thread. One tenant's questions are put in the order given.
+     *
+     * @param refusable if too many such are waiting. A commit must not be: it would be repeated after later ones.
+     */
+    <T> CompletableFuture<T> ask(
+            Caller caller, String groupId, boolean refusable, Function<GroupTurn, CompletableFuture<T>> question) {
+        return inTurnOf(Topic.tenantOf(groupId), refusable, () -> {
             if (!tenants.admit(caller, groupId) || log.index().tenantsLeftOut().contains(Topic.tenantOf(groupId))) {
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
             }
@@ -117,6 +122,7 @@ final class HostedShard implements GroupWork {
     CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
         return inTurnOf(
                 Objects.requireNonNullElse(caller.tenant(), Tenant.OPERATOR),
+                true,
                 () -> library.runtime().scheduleReadOperation("list-groups", partition, (shard, committed) -> {
                     if (log.index().tenantsLeftOut().stream().anyMatch(tenant -> caller.mayName(tenant + "."))) {
                         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
@@ -131,15 +137,16 @@ final class HostedShard implements GroupWork {
                 }));
     }
 
-    private <T> CompletableFuture<T> inTurnOf(String tenant, Supplier<CompletableFuture<T>> task) {
+    private <T> CompletableFuture<T> inTurnOf(String tenant, boolean refusable, Supplier<CompletableFuture<T>> task) {
         CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
-        boolean queued = scheduler.trySubmit(tenant, () -> {
+        Runnable start = () -> {
             try {
                 started.complete(closed ? Futures.refuse(Errors.NOT_COORDINATOR) : task.get());
             } catch (RuntimeException e) {
                 started.completeExceptionally(e);
             }
-        });
+        };
+        boolean queued = refusable ? scheduler.trySubmit(tenant, start) : scheduler.submit(tenant, start);
         return queued ? started.thenCompose(answer -> answer) : Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
 

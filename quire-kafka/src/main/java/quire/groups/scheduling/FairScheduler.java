@@ -68,7 +68,7 @@ public final class FairScheduler implements CoordinatorEventProcessor {
 
     /** For work that is bounded by other means, and can't be refused. */
     public Executor laneOf(String tenant) {
-        return task -> submit(tenant, task, Integer.MAX_VALUE);
+        return task -> submit(tenant, task);
     }
 
     /** For loading and compacting shards, which take their turns like one more tenant. */
@@ -76,17 +76,32 @@ public final class FairScheduler implements CoordinatorEventProcessor {
         return laneOf(Topic.GROUPS);
     }
 
-    /** False if the tenant has too much waiting already. */
-    public boolean trySubmit(String tenant, Runnable task) {
-        return submit(tenant, task, MAX_WAITING_TASKS);
+    /** False if the tenant has too many of these waiting already. Its other tasks don't count. */
+    public synchronized boolean trySubmit(String tenant, Runnable task) {
+        Lane lane = laneFor(tenant);
+        if (lane.refusableTasks >= MAX_WAITING_TASKS) {
+            return false;
+        }
+        lane.refusableTasks++;
+        return submit(tenant, () -> {
+            synchronized (this) {
+                lane.refusableTasks--;
+            }
+            task.run();
+        });
     }
 
-    private boolean submit(String tenant, Runnable task, int maxWaiting) {
+    private Lane laneFor(String tenant) {
+        return lanes.computeIfAbsent(tenant, _ -> new Lane(tenant, System.nanoTime()));
+    }
+
+    /** For a request that holds its part of the request memory while it waits. False only once closed. */
+    public boolean submit(String tenant, Runnable task) {
         synchronized (this) {
-            Lane lane = lanes.computeIfAbsent(tenant, _ -> new Lane(tenant, System.nanoTime()));
-            if (closed || lane.tasks.size() >= maxWaiting) {
+            if (closed) {
                 return false;
             }
+            Lane lane = laneFor(tenant);
             lane.tasks.add(task);
             if (!lane.isInRotation) {
                 lane.isInRotation = true;

@@ -16,6 +16,7 @@ final class Lane {
 
     final String tenant;
     final Queue<Runnable> tasks = new ArrayDeque<>();
+    int refusableTasks;
     boolean isInRotation;
     boolean isRetiring;
     long uncommittedBytes;

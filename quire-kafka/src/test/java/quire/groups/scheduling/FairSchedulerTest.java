@@ -87,6 +87,13 @@ class FairSchedulerTest {
     }
 
     @Test
+    void tasksThatCannotBeRefusedCrowdOutNoOthers() {
+        assertThat(IntStream.range(0, 30_000).allMatch(_ -> scheduler.submit("busy", () -> {})))
+                .isTrue();
+        assertThat(scheduler.trySubmit("busy", () -> {})).isTrue();
+    }
+
+    @Test
     void aTenantThatHasWrittenAheadOfItsRateWaitsAlone() {
         assertWaitsAloneAfter(() -> scheduler.chargeWrite(1000).run());
     }
