@@ -335,3 +335,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [until-end-of-a-deleted-topic](until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
 - [a-quota-called-tenant](a-quota-called-tenant.md): an unknown quota passed for the tenant's name
 - [a-full-queue-lowers-commits](a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
+- [a-leader-that-cannot-read](a-leader-that-cannot-read.md): open; it keeps its journals, and consumers of older messages wait
+- [full-disks-leave-damage-unmended](full-disks-leave-damage-unmended.md): open; a repair waits for room, and consumers for the repair

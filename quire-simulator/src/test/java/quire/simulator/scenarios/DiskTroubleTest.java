@@ -54,6 +54,38 @@ class DiskTroubleTest extends OneJournalStory {
     }
 
     @Test
+    @ExpectedToFail("Repairs wait for room like any other copy, and a full leader stays if its followers are full too")
+    void soIsOneOnDisksThatAreFull() {
+        var written = orders.fill(100);
+        List.of(a, b, c).forEach(node -> node.fillDisk(1000));
+        cluster.runFor(ofSeconds(3));
+        assertThat(orders.produce("refused").awaitOutcome()).isEqualTo(Outcome.DISK_FULL);
+        orders.leader().damageDisk(DiskTroubleTest::flipOldBatch);
+
+        readForTwentySeconds();
+
+        assertThat(cluster.await(orders.readVia(orders.leader(), 0, 1 << 20))).isEqualTo(written);
+    }
+
+    @Test
+    @ExpectedToFail("Only flushes, room and links make a leader resign")
+    void aLeaderThatCanReadNothingGivesWay() {
+        var written = orders.fill(100);
+        a.failReads(true);
+
+        readForTwentySeconds();
+
+        assertThat(cluster.await(orders.readVia(orders.leader(), 0, 1 << 20))).isEqualTo(written);
+    }
+
+    private void readForTwentySeconds() {
+        for (int second = 0; second < 20; second++) {
+            orders.readVia(orders.leader(), 0, 1 << 20).isDone();
+            cluster.runFor(ofSeconds(1));
+        }
+    }
+
+    @Test
     void damageThatNobodyReadsIsFoundAndMendedAllTheSame() {
         orders.fill(100);
         c.damageDisk(DiskTroubleTest::flipOldBatch);
