@@ -337,3 +337,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-full-queue-lowers-commits](a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-leader-that-cannot-read](a-leader-that-cannot-read.md): open; it keeps its journals, and consumers of older messages wait
 - [full-disks-leave-damage-unmended](full-disks-leave-damage-unmended.md): open; a repair waits for room, and consumers for the repair
+- [queries-in-step-keep-to-one-replica](queries-in-step-keep-to-one-replica.md): a leader that lost large packets never found that out
+- [two-cut-links-stop-a-journal](two-cut-links-stop-a-journal.md): open; the controller fences one of the only two replicas that can work together

@@ -130,7 +130,11 @@ final class PieceClient {
         if (!call.hasStarted()) {
             window.enter(call.query.tenant(), PieceLookups.costOf(call.query));
         }
-        call.node = candidates.getFirst();
+        // Queries that wait in step find all replicas equally slow, and each would keep to its first.
+        call.node = candidates.stream()
+                .filter(node -> !call.asked.contains(node))
+                .findFirst()
+                .orElse(candidates.getFirst());
         call.askedAtTick = tick;
         call.asked.add(call.node);
         network.send(call.node, call.query);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.simulator.SimulatedNode;
 
 /**
@@ -66,6 +67,15 @@ class ControllerOutOfReachTest extends OneJournalStory {
         cluster.runFor(ofSeconds(5));
 
         cluster.network().cut(cluster.activeController(), b);
+
+        assertWritesGoOnUnderOneController();
+    }
+
+    @Test
+    @ExpectedToFail("A controller that misses only one node takes it that the other two can go on")
+    void soDoesOneThatLosesAReplicaWhileTheOtherTwoAreCutApart() {
+        cluster.network().cut(cluster.activeController(), a);
+        cluster.network().cut(b, c);
 
         assertWritesGoOnUnderOneController();
     }
