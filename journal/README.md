@@ -339,3 +339,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [full-disks-leave-damage-unmended](full-disks-leave-damage-unmended.md): open; a repair waits for room, and consumers for the repair
 - [queries-in-step-keep-to-one-replica](queries-in-step-keep-to-one-replica.md): a leader that lost large packets never found that out
 - [two-cut-links-stop-a-journal](two-cut-links-stop-a-journal.md): open; the controller fences one of the only two replicas that can work together
+- [a-loading-shard-lowers-commits](a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse

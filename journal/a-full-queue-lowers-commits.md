@@ -19,6 +19,6 @@ Other tenants have their own queues and shares.
 A commit can still get a retriable error while a later one succeeds: when the coordinator changes or is loading, when it has no memory for the group,
 or when it has yet to hear of a topic or a raised quota. The repeat then lowers the offset, and the messages in between are read again.
 
-No fix is possible at the node. A repeat has the same bytes as an application's deliberate step back, which must be stored, and it may come to another
+Once a commit has been refused, no node can put that right. [Refusing fewer](a-loading-shard-lowers-commits.md) was tried. A repeat has the same bytes as an application's deliberate step back, which must be stored, and it may come to another
 node on a new connection. Refusing the rest of the run doesn't help either, since the client sends new commits while the refused ones wait for their retry.
 `CommitBacklogTest.aCommitThatIsRepeatedAfterAFailoverLowersNothing` is expected to fail.

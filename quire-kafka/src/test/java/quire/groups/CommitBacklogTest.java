@@ -64,6 +64,24 @@ class CommitBacklogTest {
         assertThat(groups.committedOffset()).isEqualTo(2);
     }
 
+    @Test
+    @ExpectedToFail("a commit is refused while its shard loads, and later ones are taken")
+    void norDoesOneThatIsRepeatedAfterItsShardHasLoaded() {
+        groups.commit(1);
+        groups.loseLeadership();
+        groups.broker.damaged = true;
+        groups.regainLeadership();
+        CompletableFuture<Errors> early = groups.tryCommit(TOPIC, 1, 2);
+        groups.broker.damaged = false;
+        groups.commit(3);
+
+        if (early.join() != Errors.NONE) {
+            groups.commit(2);
+        }
+
+        assertThat(groups.committedOffset()).isEqualTo(3);
+    }
+
     /** The first holds up the coordinator's thread, when that asks whether its client is still there. */
     private List<CompletableFuture<Errors>> queueCommits() {
         groups.presence = resumed::join;
