@@ -7,7 +7,8 @@
 
 **Fix.** A node asks the controller before it gives its usage, and says `stale` if none answers. The command leaves such a node's share out, but for the copies that others keep, names it, and fails.
 If the node that listed the cluster hears no controller either, it shows all shares and fails, as before: a bill must be readable without a quorum.
+A tester of the fix paused the controller during the command's retry, which then took all shares and exited 0. Any stale share now fails it.
 
-**Test.** `StaleNodeTest.aShareFromANodeThatHearsNoController…`, of the command line.
+**Tests.** `StaleNodeTest.aShareFromANodeThatHearsNoController…` and the next, of the command line.
 
 **Cost.** A round trip to the controller for each `GET /api/usage`, and a second's wait for each node that hears none. The reply has a new field.

@@ -5,5 +5,6 @@
 **Cause.** A deleted tenant's row keeps the id that its usage is stamped with. A second deletion overwrote that id, and a suspension made a new row without it.
 
 **Fix.** The row keeps the id until the name is given to another, which takes `create`, a login or a quota.
+A tester of the fix found two cases left, both fixed since: a name that had never been created, and a suspension that was taken from the nodes after a restore.
 
-**Test.** `TenantEditorTest.aLastBillOutlasts…`. **Cost.** What stragglers use goes on that bill until then, as it did before either command.
+**Tests.** `TenantEditorTest.aLastBillOutlasts…`, `.theLastBillOfAName…` and `OldCatalogTest.aLastBillOutlasts…`. **Cost.** What stragglers use goes on that bill until then, as it did before either command.

@@ -33,7 +33,8 @@ would turn back every call that spans a failover, so they travel in the receipts
 further commit each. One that has waited over a second, and has been overtaken, is answered "timed out" and not made, with the rest of its call. A client that sends a commit or an admin request and hangs up at once may not have it carried out.
 
 **Still open.** The network can deliver the request late and lose the hang-up, or hold it back for over 200 ms more. The node then sees just what it would of a new request: the protocol gives requests no id or time, and
-has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. So is a request with writes on both sides, if the node takes over 5 s to read those ahead, one that is large enough to hide what follows it, one with a socketful of its own kind behind it, and a commit or join whose writes lie behind another large request. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
+has no way to ask a client anything. TCP's acknowledgements don't help, since a proxy gives them itself. So is a request with writes on both sides, if the node takes over 5 s to read those ahead, one that is large enough to hide what follows it, one whose backlog begins with more than a few KB of its own kind, which a tester of the last change showed with raw requests, and a commit or join whose writes lie behind another large request. A machine that is frozen together with its clock, and misses the hang-up, is in the same position.
+Counting its own kind is what failed librdkafka's bulk deletions.
 Delete by topic id, and give DeleteRecords an offset, to be safe from that.
 
 **Tests.** `WokenNodeOrdersTest` on real nodes, `AdminRequestTest`, `AbandonedRequestTest`, `LateBytesTest` and `AbandonedGroupRequestTest`. `AbandonedRequestTest.soDoesOneThatArrivesLate…` is expected to fail.

@@ -119,7 +119,7 @@ final class MetadataLossPreview {
         displacedTenants.forEach(
                 name -> lines.add(
                         "Tenant " + name
-                                + " IS FORGOTTEN, AND SO IS ITS BILL, since an earlier one had its name. Save `quire tenant usage` first."));
+                                + " IS FORGOTTEN, AND SO IS ITS BILL, since an earlier one had its name. `quire tenant usage` may already leave it out."));
         returning.forEach(what -> lines.add("The deleted " + what + " comes back."));
         if (lines.size() == 1) {
             lines.add("No node knows of a partition or tenant that this lacks.");

@@ -86,12 +86,14 @@ final class TenantUsageCommand implements Callable<Integer> {
         for (ClusterReport.Node node : cluster.nodes()) {
             try {
                 NodeUsage share = new TenantClient(api.of(node.id(), node.address())).usage(tenant);
-                if (share.stale() && cluster.current()) {
-                    gaps.add(
-                            "Node " + node.id()
-                                    + " hears no controller and may not know whose a name is now, so its share is left out, but for what others have copied.");
+                if (share.stale()) {
                     allAreCurrent = false;
-                    continue;
+                    gaps.add("Node " + node.id()
+                            + " hears no controller and may not know whose a name is now, so its share "
+                            + (cluster.current() ? "is left out, but for what others have copied." : "may be wrong."));
+                    if (cluster.current()) {
+                        continue;
+                    }
                 }
                 share.tenants().forEach(usage -> add(usage.withoutTraffic()));
                 share.shares().forEach(bill::add);

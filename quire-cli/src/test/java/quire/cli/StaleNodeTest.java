@@ -152,6 +152,15 @@ class StaleNodeTest {
         assertThat(quire("tenant usage")).isEqualTo(CommandFailure.FAILED);
     }
 
+    @Test
+    void norIsItIfTheAskedNodeLosesTheControllerTooMeanwhile() {
+        nextReports.add(report(true, here(1)));
+        report = report(false, here(1));
+        usageIsStale = true;
+
+        assertThat(quire("tenant usage")).isNotZero();
+    }
+
     private ClusterReport.Node here(int id) {
         String address = "127.0.0.1:" + (node.getAddress().getPort() - 3);
         return new ClusterReport.Node(id, address, "", NodeState.READY, Duty.NORMAL, true, 0, 0, 0, null);

@@ -65,7 +65,14 @@ public record Tenant(
 
     /** A row for whoever uses the name after its deletion. It takes a login or a quota to make that another tenant. */
     public Tenant revived() {
-        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, false, formerId);
+        // In a live row, FIRST means that there is no last bill. This id owns the same stamp.
+        TenantId former = deleted && formerId.equals(TenantId.FIRST) ? new TenantId(0, TenantId.NONE) : formerId;
+        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, false, former);
+    }
+
+    /** Only what says whose its bills and offsets are. */
+    public Tenant bare() {
+        return new Tenant(name, id, List.of(), false, Map.of(), false, deleted, formerId);
     }
 
     private boolean hasLastBill() {

@@ -55,6 +55,7 @@ public final class CatalogRescue {
     private final List<ControlMessage.Recollection> answers = new ArrayList<>();
     private final Map<Long, Topic> topics = new TreeMap<>();
     private final Map<String, Tenant> tenants = new TreeMap<>();
+    private final Map<String, Bookmark> ownerKnownAt = new HashMap<>();
     private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
     private List<byte[]> digests = List.of();
     private int ticksWaited;
@@ -151,12 +152,31 @@ public final class CatalogRescue {
                 recalled = answer.upTo();
             }
             rows.topics().forEach(this::takeFrom);
+            if (isEraDue && isOfTheLostHistory) {
+                rows.tenants().stream().filter(this::isVacant).forEach(row -> keepLatestOwner(row, answer.upTo()));
+            }
             // The default cap first, since the others are compared with it.
             rows.tenants().stream()
                     .filter(row -> row.name().equals(Tenant.DEFAULTS))
                     .forEach(this::takeFrom);
             rows.tenants().forEach(this::takeFrom);
             noteOwners(rows);
+        }
+    }
+
+    private boolean isVacant(Tenant theirs) {
+        String name = theirs.name();
+        return !name.equals(Tenant.DEFAULTS)
+                && catalog.tenants().named(name) == null
+                && catalog.topicsOf(name).isEmpty();
+    }
+
+    /** The name may have changed hands in the lost history, and its owner must not be billed for an earlier one. */
+    private void keepLatestOwner(Tenant theirs, Bookmark upTo) {
+        String name = theirs.name();
+        if (upTo.isAfter(ownerKnownAt.getOrDefault(name, Bookmark.NONE))) {
+            ownerKnownAt.put(name, upTo);
+            tenants.put(name, theirs.bare());
         }
     }
 
@@ -208,11 +228,11 @@ public final class CatalogRescue {
     private void takeFrom(Tenant theirs) {
         String name = theirs.name();
         Tenant ours = tenants.getOrDefault(name, catalog.tenants().named(name));
-        if (ours == null && !tookTheNameAsWeKnowIt(theirs)) {
+        if (ours == null ? !tookTheNameAsWeKnowIt(theirs) : ours.deleted()) {
             return;
         }
         // A forgotten tenant keeps its id, which its bill and its groups' offsets are stamped with.
-        Tenant safer = ours != null ? ours : new Tenant(name, List.of(), Map.of()).withId(theirs.id());
+        Tenant safer = ours != null ? ours : theirs.bare();
         for (var login : safer.logins()) {
             if (!theirs.logins().contains(login)) {
                 LOG.warn("Login {} stays revoked, since the lost metadata had revoked or changed it", login);
@@ -269,6 +289,7 @@ public final class CatalogRescue {
     /** The same once the era has begun. Returns whether there was anything, since nothing else may be decided until then. */
     public boolean amendLate(PendingCommit pending) {
         asked.clear();
+        ownerKnownAt.clear();
         boolean isRecorded = !recalled.isAfter(state.lineage().era().recalled());
         // This also lets go of the rows that are committed, or a later answer would put them back over newer ones.
         if (left().isEmpty() && isRecorded) {
@@ -283,7 +304,7 @@ public final class CatalogRescue {
     }
 
     private List<Change> left() {
-        tenants.values().removeIf(row -> row.equals(catalog.tenants().named(row.name())));
+        tenants.values().removeIf(row -> row.equals(catalog.tenants().row(row.name())));
         topics.values()
                 .removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed)
                         || committed.settings().equals(row.settings()));

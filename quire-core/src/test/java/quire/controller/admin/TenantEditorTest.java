@@ -87,6 +87,16 @@ class TenantEditorTest {
         return new AdminCommand.CreateTopic(name, partitions, Map.of(), 1);
     }
 
+    @Test
+    void theLastBillOfANameThatWasNeverCreatedOutlastsASuspension() {
+        long stamp = idOfAcme();
+        commit(topic("acme.orders", 1), new TenantCommand.Delete("acme", true));
+
+        commit(topic("acme.again", 1), new TenantCommand.SetSuspended("acme", true));
+
+        assertThat(state.catalog().tenants().isSuperseded("acme", stamp)).isFalse();
+    }
+
     /** A producer that is still running makes its topic again. */
     @Test
     void aLastBillOutlastsSuspendingAndDeletingStragglersButNotANewOwner() {

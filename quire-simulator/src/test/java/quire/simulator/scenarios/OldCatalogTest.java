@@ -115,6 +115,47 @@ class OldCatalogTest {
         assertThat(tenants().isSuperseded("acme", stamp)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 4})
+    void aNameThatChangedHandsSinceStaysItsLatestOwnersThoughANodeMissedThat(int away) {
+        cluster.createPartition("orders");
+        Runnable rollBack = cluster.backUpControllers();
+        List<String> names = List.of("acme", "gone");
+        names.forEach(name -> order(new TenantCommand.Create(new Tenant(name, List.of(), Map.of()), 100)));
+        long first = tenants().idOf("acme").value();
+        cluster.runFor(ofSeconds(5));
+        cluster.node(away).kill();
+        cluster.runFor(ofSeconds(5));
+        names.forEach(name -> order(new TenantCommand.Delete(name, true)));
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 200));
+        long second = tenants().idOf("acme").value();
+        cluster.runFor(ofSeconds(5));
+
+        suffer(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
+
+        assertThat(tenants().isSuperseded("acme", first)).isTrue();
+        assertThat(tenants().isSuperseded("acme", second)).isFalse();
+        assertThat(tenants().login(OLD.name())).isNull();
+        assertThat(tenants().named("gone")).isNull();
+        assertThat(tenants().isSuperseded("gone", first)).isFalse();
+    }
+
+    @Test
+    void aLastBillOutlastsTheSuspensionOfAStragglerSince() {
+        cluster.createPartition("orders");
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        long stamp = tenants().idOf("acme").value();
+        order(new TenantCommand.Delete("acme", true));
+        Runnable rollBack = cluster.backUpControllers();
+        cluster.createPartition("acme.again");
+        order(new TenantCommand.SetSuspended("acme", true));
+        cluster.runFor(ofSeconds(5));
+
+        suffer(Loss.WHILE_NODES_RUN, rollBack);
+
+        assertThat(tenants().isSuperseded("acme", stamp)).isFalse();
+    }
+
     @Test
     @ExpectedToFail("A name has one bill, and the tenant that comes back takes it")
     void soDoesOneWhoseNamesLastOwnerComesBack() {
