@@ -327,7 +327,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-stale-node-bills-the-last-owner](a-stale-node-bills-the-last-owner.md): a cut-off node added a deleted tenant's usage to its successor's bill
 - [a-restore-erases-new-tenants-bills](a-restore-erases-new-tenants-bills.md): tenants that were newer than the controllers' backup lost their bills; still open if a name changed hands
 - [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it
-- [accept-loss-succeeded-while-they-waited](accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on
+- [accept-loss-succeeded-while-they-waited](accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile
 - [a-straggler-erases-a-last-bill](a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
 - [a-commit-in-a-forgotten-partition](a-commit-in-a-forgotten-partition.md): it stopped `group describe` and `group seek`; the lag after a loss is still open
 - [a-local-cluster-in-maintenance](a-local-cluster-in-maintenance.md): `cluster up` waited for a node that is never ready
@@ -340,3 +340,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [queries-in-step-keep-to-one-replica](queries-in-step-keep-to-one-replica.md): a leader that lost large packets never found that out
 - [two-cut-links-stop-a-journal](two-cut-links-stop-a-journal.md): open; the controller fences one of the only two replicas that can work together
 - [a-loading-shard-lowers-commits](a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
+- [a-full-disk-empties-the-term-file](a-full-disk-empties-the-term-file.md): open; after an election on full disks, the controllers wait for an operator
+- [a-full-laggard-stops-consumers](a-full-laggard-stops-consumers.md): open; it can't catch up, so nobody confirms the leader once the third is down
+- [an-unloaded-group-says-carry-on](an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred

@@ -40,3 +40,5 @@ A review of the fix found the first two, and fixing them showed the third.
 
 **Cost.** Deleting a tenant with its topics has the delays and timeouts above. The catalog doesn't say whether a move has finished, so a
 journal without a leader holds up the deletion of a topic that left it long ago. The asked node looks once more at each deleted partition.
+
+**A repeat confirms nothing.** After such a timeout, a second `tenant delete --with-topics` says at once that there is no tenant, as a second DeleteTopics says that there is no topic, though a leader may still not have heard; no fix was tried.

@@ -10,3 +10,10 @@ Found by the developer of [another fix](a-new-cluster-takes-a-live-ones-id.md).
 **Test.** `AcceptLossTest.itFailsIfTheControllerStillWaitsAfterwards`. The stand-in for the controllers used to stay halted after the order, and now goes on unless a test says otherwise.
 
 **Cost.** The command takes as long as the controllers do, and that test takes 30 s.
+
+## What is left
+
+Found by a tester of accepted loss, in 2 runs of 2. The controller that had been told was restarted during the 30 s. The command printed "The controllers go on" and exited 0, while they still waited, and the restart had dropped the operator's word.
+A refused connection looks the same whether the node stopped because they went on, or was killed or restarted.
+
+**No fix was tried.** The command could ask the other controllers then, and say that it doesn't know if none answers. `AcceptLossTest.orIfItIsStoppedWhileItWaits` is expected to fail.

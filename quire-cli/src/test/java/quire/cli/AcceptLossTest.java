@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.controller.commit.Quorum;
 import quire.quorum.QuorumStatus;
 
@@ -29,6 +30,7 @@ class AcceptLossTest {
     private volatile boolean hasGoneBack;
     private volatile boolean isFirstCatchingUp;
     private volatile boolean goesOnWaiting;
+    private volatile boolean stopsOnceTold;
 
     AcceptLossTest() throws IOException {
         node.createContext("/", this::answer);
@@ -67,6 +69,16 @@ class AcceptLossTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A refused connection counts as having gone on", withExceptions = AssertionError.class)
+    void orIfItIsStoppedWhileItWaits() {
+        hasGoneBack = true;
+        goesOnWaiting = true;
+        stopsOnceTold = true;
+
+        assertThat(acceptLoss()).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @Test
     void itRefusesOnceAControllerIsAtWork() {
         assertThat(acceptLoss()).isEqualTo(CommandFailure.FAILED);
         assertThat(orders).hasValue(0);
@@ -91,6 +103,9 @@ class AcceptLossTest {
         exchange.sendResponseHeaders(200, body.length);
         try (exchange) {
             exchange.getResponseBody().write(body);
+        }
+        if (stopsOnceTold && orders.get() > 0 && exchange.getRequestMethod().equals("GET")) {
+            Thread.ofVirtual().start(this::stop); // Stopping waits for this thread.
         }
     }
 

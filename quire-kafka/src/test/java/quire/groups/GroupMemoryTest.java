@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Outcome;
 import quire.kafka.InMemoryBroker;
 import quire.model.Change;
@@ -105,6 +108,19 @@ class GroupMemoryTest {
         eventually(groups::shardBytes, bytes -> bytes < 10_000);
         groups.restartWith(Groups.MEMORY_BYTES);
         assertThat(ask.offsetsOf(large)).containsExactly(8L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its members are unknown until it is loaded", withExceptions = AssertionError.class)
+    void aStrangerToADeferredGroupIsNotToldToCarryOn() {
+        String large = groups.neighbour("mallory");
+        ask.commit(large, WIDE, 1000, 7, LONGEST_METADATA);
+        restartSmall();
+
+        HeartbeatResponseData answer =
+                groups.ask(new HeartbeatRequestData().setGroupId(large).setMemberId("nobody"), 0);
+
+        assertThat(Errors.forCode(answer.errorCode())).isNotEqualTo(Errors.NONE);
     }
 
     @Test
