@@ -343,3 +343,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-full-disk-empties-the-term-file](a-full-disk-empties-the-term-file.md): open; after an election on full disks, the controllers wait for an operator
 - [a-full-laggard-stops-consumers](a-full-laggard-stops-consumers.md): open; it can't catch up, so nobody confirms the leader once the third is down
 - [an-unloaded-group-says-carry-on](an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
+- [consume-quits-on-a-frozen-coordinator](consume-quits-on-a-frozen-coordinator.md): one commit used up the whole deadline
