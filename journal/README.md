@@ -331,8 +331,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-straggler-erases-a-last-bill](a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
 - [a-commit-in-a-forgotten-partition](a-commit-in-a-forgotten-partition.md): it stopped `group describe` and `group seek`; the lag after a loss is still open
 - [a-local-cluster-in-maintenance](a-local-cluster-in-maintenance.md): `cluster up` waited for a node that is never ready
-- [up-on-a-running-cluster](up-on-a-running-cluster.md): it saved settings without applying them
-- [until-end-of-a-deleted-topic](until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
+- [up-on-a-running-cluster](up-on-a-running-cluster.md): it saved settings without applying them; still open after a restart that gave up
+- [until-end-of-a-deleted-topic](until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went; still open if another takes its name
 - [a-quota-called-tenant](a-quota-called-tenant.md): an unknown quota passed for the tenant's name
 - [a-full-queue-lowers-commits](a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-leader-that-cannot-read](a-leader-that-cannot-read.md): open; it keeps its journals, and consumers of older messages wait

@@ -7,3 +7,10 @@
 **Fix.** After five seconds without a message it looks them up again. It fails if the topic is gone, an end has fallen, or the cluster doesn't answer.
 
 **Test.** `TopicCommandsTest.readingUntilTheEndFails…`. **Cost.** It now gives up on a partition that has had no leader for about 35 s, and exits 3.
+
+## What is left
+
+Found by a tester of this fix, in 4 runs of 4. During a slow read the topic was deleted, created again and given more messages than before. The command printed the old one's first 990, went on from that offset in the new one, and exited 0.
+With `--group` it committed there, so the group never got the new topic's first 990. The consumer keeps its position by name, and the check runs only after a silence and compares only the ends.
+
+**No fix was tried.** The command could note the topic's id, and check it before each commit and at the end. `TopicCommandsTest.orIfALongerOneTakesItsName` is expected to fail. It uses no group.

@@ -7,3 +7,10 @@
 **Fix.** It refuses both before it writes anything, and says what to run instead.
 
 **Test.** `LocalClusterTest.upChangesNoSetting…`. **Cost.** None.
+
+## What is left
+
+Found by a tester of this fix, in 3 runs of 3. `restart --set` saves the setting first, and keeps it if it gives up, as it does when no node is safe to stop. `up --set` compares with what is saved, so it then exits 0,
+and each node gets the setting only at its next start.
+
+**No fix was tried.** It could compare with the running nodes' arguments. `LocalClusterTest.norAfterARestartThatGaveUp` is expected to fail.

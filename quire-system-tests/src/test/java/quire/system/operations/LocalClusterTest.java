@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.cli.LocalCluster;
 import quire.cli.LocalLayout;
 import quire.cli.LocalNode;
@@ -73,6 +74,18 @@ class LocalClusterTest {
 
         cluster("up").checked();
         quire("", "topic", "list").checked();
+    }
+
+    @Test
+    @ExpectedToFail(value = "It compares with the saved settings", withExceptions = AssertionError.class)
+    void norAfterARestartThatGaveUp() {
+        cluster("up", "--port", "" + layout.port()).checked();
+        quire("", "maintenance", "enable", "3", "--wait").checked();
+        assertThat(cluster("restart", "--timeout", "1", "--set", "rebuild.grace.seconds=5")
+                        .exitCode())
+                .isOne();
+
+        assertThat(cluster("up", "--set", "rebuild.grace.seconds=5").err()).contains("quire cluster restart");
     }
 
     @Test

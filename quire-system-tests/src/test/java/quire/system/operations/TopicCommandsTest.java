@@ -25,6 +25,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.http.Access;
 import quire.http.ApiClient;
 import quire.model.Address;
@@ -247,6 +248,21 @@ class TopicCommandsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A consumer keeps its position by the topic's name", withExceptions = AssertionError.class)
+    void orIfALongerOneTakesItsName() {
+        CLUSTER.createTopic("acme.reborn", 1);
+        CLUSTER.quireWithInput(("x".repeat(999) + "\n").repeat(10_000), "produce", "acme.reborn")
+                .checked();
+        String replace = quoted("topic delete acme.reborn") + " && " + quoted("topic create acme.reborn")
+                + " && seq -f y%998g 12000 | " + quoted("produce acme.reborn");
+
+        Result read = inShell(
+                "consume acme.reborn --until-end", "| (read -r _; (" + replace + ") < /dev/null >&2; cut -c1 | uniq)");
+
+        assertThat(read).matches(it -> it.exitCode() == 1 || it.out().equals("x\n"), "fails, or prints one topic");
+    }
+
+    @Test
     void aMemberThatIsGivenNoPartitionHasReachedTheEnd() {
         CLUSTER.createTopic("acme.single", 1);
         var settings = new HashMap<>(CLUSTER.clientSettings());
@@ -303,6 +319,11 @@ class TopicCommandsTest {
 
             assertThat(second.checked()).startsWith("x\n");
         }
+    }
+
+    private static String quoted(String command) {
+        List<String> arguments = List.of((command + " --bootstrap " + CLUSTER.bootstrap()).split(" "));
+        return "'" + String.join("' '", Distribution.command(arguments)) + "'";
     }
 
     private static Result inShell(String command, String redirection) {
