@@ -281,3 +281,64 @@ Outside accepted losses, no acknowledged message was lost, duplicated or reorder
 - **Held**, as far as the fifth check's table goes for each: P1 to P8, P10 to P29, P32 to P39, P42 to P49, P52 to P57, P59 to P74, P77 to P79, P81 and P83. In part: P30 (no `bin/differential`), P40 (no other format), P41 (decommissioning and maintenance), P50 (out, not home), P58 (one full disk) and P85 (`verify` only).
 - **Not settled:** P80. Recovery took 258 ms beside failovers of 185 to 244, and 212 beside 571 to 710, with six times a node's share of partitions.
 - **Not checked:** P51, P75, P76, P82, P84, kafkajs, rate quotas and usage for billing.
+
+## A sixth check, at 5d153e0a
+A tester who wrote none of the broker ran two or three clusters at once on eight cores, which starved `bin/faults`. Every record of the outside recorder was judged again by a new checker, which caught the faults planted in one.
+No acknowledged message was lost, duplicated or reordered in the partitions that were watched. **Seen broken were P52** in `two2` and **P31** for default clients, both from known issues; **P35** once, not repeated; and **P31, P32 and P51 on starved cores**.
+
+| run | seed | faults | acknowledged | result |
+|---|--:|--:|--:|---|
+| `bin/faults --thorough --faults 24` | 90417 | 24 | 2,497,977 | **Failed** WRITES_RESUME (77 s with a quorum, 88 s after one returned) and NO_MISHAPS (a Java consumer threw; a straggler wasn't relieved). Its nodes ran for 3,381 s and waited 44,039 s for a CPU. All other checks held |
+| Control: seven of those kinds, on five cores of their own | 90417 | 9 | 220,649 | all held; 3.3 s with a quorum, 13.6 s after one returned |
+| `bin/faults --thorough --librdkafka`, six kinds | 771202 | 8 | 694,601 | **Failed** WRITES_RESUME: 19.4 s in REFUSAL_HEARD_LATE, at 86% CPU wait, while the tester started another cluster on its cores. All else held |
+| Control: that kind, on cores of its own | 771202 | 3 | 132,415 | all held; 2.2 s |
+| The outside recorder, one fault at a time | 771201 | 15 | 1,237,754 | all held |
+| `sec1` | 401 | 15 | 823,525 | **P31**, default clients: 13 and 15 s |
+| `all1` | 201 | 23 | 1,384,565 | **P31**, default clients: 30 and 49 s |
+| `storm1` | 301 | 75 | 645,853 | all held |
+| `storm2` | 302 | 65 | 791,686 | all held |
+| `two2` | 702 | 1 | 61,424 | **P52** by the new checker; the recorder's own passed it |
+| Rates and billing, the front door, full disks, kafkajs (twice), slow nodes | 771210 to 771215 | 33 | 130,881 | all held, but for a false alarm: the first kafkajs run had stopped its own producer |
+| **together** | | **271** | **8,621,330** | |
+
+`all2` didn't fit. The controls don't replace the failed runs: 90417's 24 faults have no passing run at this commit.
+
+| promise | verdict | evidence |
+|---|---|---|
+| P1 | held | Over 46,000 writes tried at a node that reached no peer; power cuts in mid-flush and with a disk lost |
+| P2, P4 | held for watched messages; **broken** in `two2` | Known. There a commit was lost, and journal 76 halted for lost entries when the third replica returned |
+| P3, P5 to P9, P11, P12 | held | Over 55 million messages read. No accepted loss was run, so P9's known break wasn't tried |
+| P10, P14 | not checked | |
+| P13 | held | KEPT_UNTIL_EXPIRED. No wrong clock |
+| P15 to P23 | held | But for `two2`. Over 850,000 latest offsets, and 380,000 look-ups by time |
+| P24 | held in part | Listings of topics; not settings or sizes |
+| P25 | held | `bin/faults`' recreated topic |
+| P26, P27 | not checked | |
+| P28 | held | RETURN_CUT_OFF |
+| P29 | not checked | |
+| P30 | not settled | `bin/differential` was stopped after 7 minutes on starved cores. Six of its seven differences didn't recur on replay; the seventh, in a group's assignment, was still being replayed |
+| P31 | **broken** for default clients without a door (known), and on starved cores | Behind the shipped HAProxy file, default Java, librdkafka and kafkajs waited 4.5 s at most, in nine kills, freezes and cuts |
+| P32 | **broken** once on starved cores | 88 s, as a backlog drained; 13.2 s for that kind in the control |
+| P33, P34, P36 | held | But for `two2` |
+| P35 | **broken once, not repeated** | After a power cut of all nodes, at 92% CPU wait, a Java member of the consumer protocol died of "Cannot set a new position without a valid current position". That is the client's own exception, probably a race between its threads. 192 moves and four kills didn't bring it back. No node exited unasked |
+| P37 | not checked | |
+| P38 | held | kafkajs too: 1.1 s after a kill with defaults, and 8.4 s after a freeze with the wrappers. Producers were timed; consumers read everything |
+| P39 | **broken** in `two2` | Known. It served from copies 3.2 s old, and halted once the loss was proved |
+| P40 | not checked | |
+| P41 | held in part | Growing, shrinking, a replaced controller and a node gone for good. Not maintenance |
+| P42 to P49 | held | Over 10,000 moves, up to 64 pieces; four faults hit an unfinished one. P42 but for the breaks here |
+| P50 | held in part | Out in 3 s, and home 63 s after cooling; traffic moved no quiet or group journal. Not restarts |
+| P51 | held, but for 90417 | Relieved in 17 s; with three of six slow, two at most were relieved. STRAGGLER passed in 771202, and failed in the starved 90417 |
+| P52 | **broken** in `two2` | A commit confirmed 0.5 s before the kill read back as the one before it. The known issue named only messages, and now names commits too. Otherwise held, in over 200,000 commits |
+| P53 | not checked | |
+| P54, P55 | held | Over 4,000 listings; both protocols, librdkafka and kafkajs |
+| P56, P57 | not checked | |
+| P58 | held in part | All three disks at `disk.max.bytes`, with a kill: the filler was refused retriably, a small tenant, reads and groups went on, and writes resumed 1 s after room was made. One real full disk. Not exhausted reserves |
+| P59 | not checked | |
+| P60 | held in part | The three rates (within 5%, also with reconnections, a kill and a freeze), connections, partitions, groups and retention. Not stored bytes, members, group bytes or revoked logins |
+| P61 to P74 | not checked | See the check at c1b77e61. `sec1` and the rates ran with TLS and logins |
+| P75 to P81 | not checked | The cores were never idle |
+| P82 | held in part | From a clean export: `bin/quire demo` with its build, and the README's first commands. Not `bin/test` |
+| P83, P85 | not checked | |
+| P84 | held | `FormatEvolutionTest`, 11 tests |
+| Usage for billing | held | Never fell, and lay between acknowledged and sent bytes, across SIGTERM, a kill, an empty and an old disk, and a kill of all |

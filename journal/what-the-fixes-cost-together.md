@@ -83,3 +83,56 @@ bin/neighbours --seconds 5 none topic-churn unread-replies many-partitions aband
 `5f85314c` missed no limit, and its slowest p99 among the operations that may take 1 s was 229 ms, against 419. The old build missed twice, both in its first run of `abandoned-searches`:
 `old` was too slow, and the attack didn't take place in full. The host withheld a little CPU in each build's first run.
 Beside `topic-churn`, `old` rose from 11, 9 and 7 ms to 35, 53 and 18, as one would expect of a read that now waits for the followers.
+
+## With nearly all the fixes
+
+`00668c1` and `5d153e0a` took turns, three times each. All twelve searches ended, and every message was verified. Nothing was rerun.
+Each partition count had a 32-core virtual machine of its own that ran nothing else. **The host was busy during the searches at 150,000, and nearly idle during those at 1,000.**
+
+```
+bin/compare --nodes 30 --runs 1 --case quire:PARTITIONS -- --start-rate 50000 --warmup 25 --probe 5 --duration 30 --patience 20
+```
+
+| build | partitions | sustained msgs/s, in order | broker cores | quiet p99 to the read, ms | CPU that the host withheld, % |
+|---|---|---|---|---|---|
+| `00668c1` | 1,000 | 191,521; 233,431; 169,289 | 19.5; 18.4; 18.9 | 37; 38; 19 | 7; 0; 0 |
+| `00668c1` | 150,000 | 275; 14,235; 14,235 | 4.1; 15.0; 13.5 | 44; 42; 49 | 30; 19; 14 |
+| `5d153e0a` | 1,000 | 204,982; 162,224; 199,584 | 20.9; 19.9; 20.9 | 28; 36; 23 | 0; 0; 0 |
+| `5d153e0a` | 150,000 | 2,264; 5,985; 5,985 | 10.8; 14.6; 12.9 | 34; 44; 43 | 25; 15; 12 |
+
+The last column is the time that the machine's CPUs waited for the host's, over 32 times the run's length.
+
+At 1,000 the new median is 4% above the old, within the old build's range. The clear cost is about two cores, or 10%: medians of 20.9 against 18.9, and the ranges don't overlap.
+The searches are coarse: all but the first overshot to 400,000, and then stepped down after a failed hold.
+
+**These runs don't show that 150,000 partitions sustain within 25% of what 1,000 do.** Taken as they stand, both builds miss it: the new by 97%, the old by 93%.
+But the machines differed, and the same old build sustained 162,224 to 223,535 at 150,000 in the last section. So the busy host is the likely cause, and the ratio says little either way.
+On that host every search missed the limits at its first rate, and stepped down until the p99 fitted, so the rates measure delay there, not capacity.
+
+On the busy host the new build sustained 58% less than the old in both of the calmer pairs, though the host withheld a little less from it. It also took about as many cores for that lower rate,
+and its quiet p99 to the acknowledgement at 50,000 msgs/s was 161 to 232 ms, against 75 to 132. In the first pair, where the old build lost more CPU, the order was reversed.
+So the fixes may cost more when CPU is short, or at 150,000 partitions. These runs can't tell which.
+
+The same builds took turns at a kill, three times each, on a third machine. Its host withheld under 2% of the CPU. Every message was verified.
+
+```
+bin/failover --nodes 30 --partitions 150000 --rate 50000 --warmup 25 --event kill --trials 2
+```
+
+| | `00668c1` | `5d153e0a` |
+|---|---|---|
+| Journals that a kill moved | 15 each time | 15 each time |
+| Its stall, the worse of each run's two, ms | 365, 344, 309 | 295, 358, 412 |
+| Until new leaders served, kill by kill, ms | 310, 171, 306, 127, 296, 103 | 272, 136, 331, 186, 361, 187 |
+| Recovering the killed node's 45 replicas and their indexes, ms | 241, 174, 105, 110, 132, 119 | 149, 102, 138, 109, 156, 125 |
+| Kills whose recovery took no longer than the failover | 4 of 6 | 6 of 6 |
+| Kills during which two journals that the node didn't hold changed too | 1 of 6 | 3 of 6 |
+| Metadata to each other node during a trial, KB | 15 | 138 to 147 |
+| The brokers' cores | 18.4, 18.4, 18.4 | 20.5, 20.6, 20.7 |
+| Quiet p99 to the acknowledgement, kills included, ms | 52, 37, 47 | 48, 56, 52 |
+| Quiet p99 to the read, kills included, ms | 54, 37, 49 | 53, 65, 60 |
+| Hot p99 to the read, kills included, ms | 63, 45, 52 | 77, 94, 83 |
+| Runs that `quire bench` called over its limits, kills included | 1 of 3 | 2 of 3 |
+
+The clear costs are 2.2 cores, or 12%, nearly ten times the metadata, and about 30 ms on the hot p99. The stalls' ranges overlap. We didn't look into why the two other journals changed.
+Here the new build carried 50,000 msgs/s at 150,000 partitions, through kills, at a quiet p99 near the one at which the busy host allowed 5,985. That too points at the host.

@@ -1,0 +1,10 @@
+# A fit leader resigns to a node that loses large packets
+
+**How it shows.** Found by the simulator's seed 2707, on a build with [a trial change](two-cut-links-stop-a-journal.md) that shifted the schedules. One node lost large packets, and a partition took no writes for 10 s. Nothing was lost. It is still open.
+
+**Cause.** That node led the journal, dropped one follower, and then gave way to the other. The dropped one was by then too far behind, and asked the lossy node first for what it had missed, which cost 2 s.
+Meanwhile the new leader heard nothing from its only partner in sync, took the fault for its own, and resigned to that very node. The same turns then began again.
+
+**Not tried.** A leader could stay while any other replica answers it. That changes when every leader resigns, also one whose own links are at fault.
+
+**Test.** `LossyPartnerTest` is expected to fail. It shows the resignation, and not the whole stall.
