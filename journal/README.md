@@ -323,7 +323,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-deleted-topic-is-still-read](a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed
 - [a-split-keeps-clients-on-one-side](a-split-keeps-clients-on-one-side.md): each side names only its own leaders, so clients wait for the other's; still open
 - [trickles-keep-a-large-batch-out](trickles-keep-a-large-batch-out.md): open; near a quota's limit, small writers' claims leave a large batch no turn
-- [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): open; the batch after an accepted loss leaves a gap, which is fatal to it
 - [a-stale-node-bills-the-last-owner](a-stale-node-bills-the-last-owner.md): a cut-off node added a deleted tenant's usage to its successor's bill
 - [a-restore-erases-new-tenants-bills](a-restore-erases-new-tenants-bills.md): tenants that were newer than the controllers' backup lost their bills; still open if a name changed hands
 - [a-loss-ends-librdkafkas-producer](a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it

@@ -11,5 +11,6 @@ were recalled, and one Java application ended with `CommitFailedException`.
 
 **Cost.** The library's record has no other room, so the stamp ends the commit's metadata, and is taken off when that is read. It is some 12 bytes, and only once a loss has been accepted. An older node that coordinates the group
 shows it to clients. A member can still be recalled for a loss elsewhere, if its partition has moved and its stored commit has no stamp and is of an earlier epoch: one from before that loss, one with an epoch, or one whose metadata is within those bytes of 4096 characters.
+`LostOffsetsTest.norDoesOneFromBeforeALossElsewhere` is expected to fail.
 
 **Not chosen.** Sparing topics that were created since leaves all the others. Recording each moved partition's epoch at the loss would grow with their number.

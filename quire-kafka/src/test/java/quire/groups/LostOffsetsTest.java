@@ -368,6 +368,22 @@ class LostOffsetsTest {
         assertThat(heartbeat(member)).as("after the next loss").isEqualTo(Errors.ILLEGAL_GENERATION);
     }
 
+    @Test
+    @ExpectedToFail("Nothing records which epoch a moved partition had at a loss")
+    void norDoesOneFromBeforeALossElsewhere() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 1)).isEqualTo(Errors.NONE);
+        node.broker.finishMove(node.broker.beginMove(topic, partition, journal));
+
+        acceptLossElsewhere(9);
+        node.broker.setLeader(journal, InMemoryBroker.NODE);
+        node.failOver();
+
+        assertThat(commitAs(member, 2)).isEqualTo(Errors.NONE);
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 3, 4096})
     void itsMetadataReadsBackAsItWasGiven(int length) {
