@@ -8,11 +8,12 @@ says to use that. Creating it again set its bill to 0. And where a name had gone
 **Fix.** It now keeps the name and id of every forgotten tenant that took its name as the restored metadata knows it. The tenant has no logins or quotas. The preview tells namesakes apart by their ids.
 
 A tester of that fix showed that a node which had missed a name's change of hands could bring the first owner's id back, and its bill with it. A name that the restored metadata doesn't use now gets the row of the node that knew the most.
-The same tester found that our first advice, to save the bills before accepting the loss, came too late: nodes that start on the restored metadata already hide the later tenant's totals.
+A tester of that found two more faults, both fixed: a tenant that had been deleted on a fork came back, and a name's latest owner got an earlier one's suspension. A deletion that the kept metadata has now stands unless a node knows the very next owner.
+The tester before had also found that our first advice, to save the bills before accepting the loss, came too late: nodes that start on the restored metadata already hide the later tenant's totals.
 
 **Tests.** `OldCatalogTest.oneWithNoOlderTopicKeepsItsBill…`, `.aNameThatChangedHandsSince…` and `LossPreviewTest.itNamesATenantWhoseNamesLastOwner…`.
 
 **Cost.** Such a tenant exists after the loss, so `quire tenant create` refuses its name. The catalog's report over HTTP has a new field.
 
-**Still open.** The later tenant's bill is lost if the earlier one or its topics come back, or if only nodes that were down at the loss knew of it. Keeping the later id would give the earlier tenant's topics, which come back too, to a stranger.
+**Still open.** The later tenant's bill is lost if the earlier one or its topics come back, if only nodes that were down at the loss knew of it, or if the name had been deleted before the backup and changed hands twice since. Keeping the later id would give the earlier tenant's topics, which come back too, to a stranger.
 Keeping both bills needs totals by id instead of by name in the files, the copies and the command, which we haven't tried. `OldCatalogTest.soDoesOneWhoseNamesLastOwnerComesBack` is expected to fail.

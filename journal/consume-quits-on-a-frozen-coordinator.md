@@ -4,6 +4,6 @@
 
 **Cause.** Its consumer gave one request as long as a whole call, so a commit to the frozen node left no time for another.
 
-**Fix.** A request gets 10 s, as those of the command line's other clients do.
+**Fix.** A request gets 20 s of the 30. We first gave it 10, and a tester of that showed that a message of 900 kB then never arrived over 512 kbit/s.
 
-**Test.** `ConsumeThroughAFreezeTest`. **Cost.** A fetch that takes over 10 s is sent again.
+**Test.** `ConsumeThroughAFreezeTest`. **Cost.** A fetch that takes over 20 s, instead of 30, is sent again for ever. Over such a link, give `-X request.timeout.ms=60000`.

@@ -45,6 +45,8 @@ public final class CatalogRescue {
     private static final int PATIENCE_TICKS = 10 * Ticks.PER_SECOND;
     private static final int BYTES_PER_COMMIT = 1 << 20;
 
+    private record Sighting(Tenant row, Bookmark at) {}
+
     private final ClusterState state;
     private final Catalog catalog;
     private final CatalogImage.Maker images;
@@ -55,7 +57,7 @@ public final class CatalogRescue {
     private final List<ControlMessage.Recollection> answers = new ArrayList<>();
     private final Map<Long, Topic> topics = new TreeMap<>();
     private final Map<String, Tenant> tenants = new TreeMap<>();
-    private final Map<String, Bookmark> ownerKnownAt = new HashMap<>();
+    private final Map<String, Sighting> latestOwners = new HashMap<>();
     private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
     private List<byte[]> digests = List.of();
     private int ticksWaited;
@@ -174,9 +176,15 @@ public final class CatalogRescue {
     /** The name may have changed hands in the lost history, and its owner must not be billed for an earlier one. */
     private void keepLatestOwner(Tenant theirs, Bookmark upTo) {
         String name = theirs.name();
-        if (upTo.isAfter(ownerKnownAt.getOrDefault(name, Bookmark.NONE))) {
-            ownerKnownAt.put(name, upTo);
-            tenants.put(name, theirs.bare());
+        Tenant latest = latestOwners
+                .merge(name, new Sighting(theirs, upTo), (held, other) -> other.at().isAfter(held.at()) ? other : held)
+                .row();
+        // On a fork, our deletion may be the later event. It takes a tenant that was created after it to show otherwise.
+        boolean isDue = tenants.get(name) instanceof Tenant taken
+                ? !taken.id().equals(latest.id())
+                : catalog.tenants().row(name) == null || tookTheNameAsWeKnowIt(theirs);
+        if (isDue) {
+            tenants.put(name, latest.bare());
         }
     }
 
@@ -229,6 +237,9 @@ public final class CatalogRescue {
         String name = theirs.name();
         Tenant ours = tenants.getOrDefault(name, catalog.tenants().named(name));
         if (ours == null ? !tookTheNameAsWeKnowIt(theirs) : ours.deleted()) {
+            return;
+        }
+        if (ours != null && latestOwners.containsKey(name) && !ours.id().equals(theirs.id())) {
             return;
         }
         // A forgotten tenant keeps its id, which its bill and its groups' offsets are stamped with.
@@ -289,7 +300,7 @@ public final class CatalogRescue {
     /** The same once the era has begun. Returns whether there was anything, since nothing else may be decided until then. */
     public boolean amendLate(PendingCommit pending) {
         asked.clear();
-        ownerKnownAt.clear();
+        latestOwners.clear();
         boolean isRecorded = !recalled.isAfter(state.lineage().era().recalled());
         // This also lets go of the rows that are committed, or a later answer would put them back over newer ones.
         if (left().isEmpty() && isRecorded) {

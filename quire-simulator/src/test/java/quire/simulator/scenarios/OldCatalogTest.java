@@ -141,6 +141,46 @@ class OldCatalogTest {
     }
 
     @Test
+    void itsLatestOwnerInheritsNoSuspension() {
+        cluster.createPartition("orders");
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 100));
+        order(new TenantCommand.SetSuspended("acme", true));
+        cluster.runFor(ofSeconds(5));
+        cluster.node(4).kill();
+        cluster.runFor(ofSeconds(5));
+        order(new TenantCommand.Delete("acme", true));
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 200));
+        cluster.runFor(ofSeconds(5));
+
+        suffer(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
+
+        assertThat(tenants().isSuspended("acme")).isFalse();
+    }
+
+    @Test
+    void aTenantThatWasDeletedOnOldCopiesIsNotRevivedByANodeThatWasAway() {
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        cluster.runFor(ofSeconds(5));
+        Runnable rollBack = backUpControllersNodesWhole();
+        order(new TenantCommand.PutLogin(SPARE));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.nodes().subList(0, 3).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(10));
+        order(new TenantCommand.Delete("acme", true));
+
+        cluster.nodes().subList(3, 5).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(10));
+        cluster.acceptLossAtController();
+        cluster.runFor(ofSeconds(20));
+        cluster.healAndSettle();
+
+        assertThat(tenants().named("acme")).isNull();
+    }
+
+    @Test
     void aLastBillOutlastsTheSuspensionOfAStragglerSince() {
         cluster.createPartition("orders");
         order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
