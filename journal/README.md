@@ -344,3 +344,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [an-unloaded-group-says-carry-on](an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
 - [consume-quits-on-a-frozen-coordinator](consume-quits-on-a-frozen-coordinator.md): one commit used up the whole deadline
 - [a-fit-leader-resigns-to-a-lossy-node](a-fit-leader-resigns-to-a-lossy-node.md): open; while the third replica catches up, the lead can go back to the node at fault
+- [short-timeouts-keep-a-lossy-leader](short-timeouts-keep-a-lossy-leader.md): open; each hang-up discards the evidence against the leader

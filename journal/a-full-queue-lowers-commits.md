@@ -12,6 +12,8 @@ When the tenant's share of that memory is used up, its connections aren't read. 
 when their clients leave, and for listings and the fetches of offsets that wait for a loading shard. It counts only those, so commits can't keep them out. `CommitBacklogTest` shows both faults.
 
 **Cost.** The queue can be longer, so a tenant that floods it makes its own heartbeats and other questions wait longer, and its members may time out.
+A tester of the fix flooded a node from up to 2,500 connections. With a heap of 6 GB the tenant's own heartbeats waited 17 to 20 s, against 5.7 s before, and its members with sessions of 10 s had no partitions for 32 s.
+Those with 45 s kept theirs, as did a neighbour's, whose slowest commit took 0.5 s against 0.36.
 Other tenants have their own queues and shares.
 
 ## What is left

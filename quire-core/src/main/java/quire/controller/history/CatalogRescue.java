@@ -177,9 +177,13 @@ public final class CatalogRescue {
     private void keepLatestOwner(Tenant theirs, Bookmark upTo) {
         String name = theirs.name();
         Tenant latest = latestOwners
-                .merge(name, new Sighting(theirs, upTo), (held, other) -> other.at().isAfter(held.at()) ? other : held)
+                .merge(
+                        name,
+                        new Sighting(theirs, upTo),
+                        (held, other) -> other.at().isAfter(held.at()) ? other : held)
                 .row();
-        // On a fork, our deletion may be the later event. It takes a tenant that was created after it to show otherwise.
+        // On a fork, our deletion may be the later event. It takes a tenant that was created after it to show
+        // otherwise.
         boolean isDue = tenants.get(name) instanceof Tenant taken
                 ? !taken.id().equals(latest.id())
                 : catalog.tenants().row(name) == null || tookTheNameAsWeKnowIt(theirs);

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.LedJournal;
 import quire.model.AdminCommand;
 import quire.model.Batches;
@@ -371,6 +372,22 @@ class HistoryReadTest extends RemotePieceStory {
 
         assertThat(orders.consumeAll()).isEqualTo(written);
         awaitFailure(lost);
+    }
+
+    @Test
+    @ExpectedToFail("What shows the fault is kept with one query, and goes when its consumer hangs up")
+    void soDoesOneWhoseConsumersKeepGivingUp() {
+        leaveBehind(10);
+        SimulatedNode leader = orders.leader();
+        cluster.network().loseLargeMessages(leader, true);
+
+        for (int attempt = 0; attempt < 5 && orders.leader() == leader; attempt++) {
+            var lost = read(0, 1 << 20);
+            cluster.runFor(ofMillis(2500));
+            lost.cancel(false);
+        }
+
+        assertThat(orders.leader()).isNotSameAs(leader);
     }
 
     @Test
