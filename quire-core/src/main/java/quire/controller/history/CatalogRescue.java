@@ -186,7 +186,9 @@ public final class CatalogRescue {
         // otherwise.
         boolean isDue = tenants.get(name) instanceof Tenant taken
                 ? !taken.id().equals(latest.id())
-                : catalog.tenants().row(name) == null || tookTheNameAsWeKnowIt(theirs);
+                : !(catalog.tenants().row(name) instanceof Tenant ours)
+                        || (theirs.deleted() ? theirs.formerId() : theirs.id())
+                                .owns(ours.id().value());
         if (isDue) {
             tenants.put(name, latest.bare());
         }

@@ -141,6 +141,23 @@ class OldCatalogTest {
     }
 
     @Test
+    void aTenantThatTookAFreedNameAndLeftSinceKeepsItsLastBill() {
+        cluster.createPartition("orders");
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 100));
+        order(new TenantCommand.Delete("acme", true));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 200));
+        long stamp = tenants().idOf("acme").value();
+        order(new TenantCommand.Delete("acme", true));
+        cluster.runFor(ofSeconds(5));
+
+        suffer(Loss.WHILE_NODES_RUN, rollBack);
+
+        assertThat(tenants().isSuperseded("acme", stamp)).isFalse();
+        assertThat(tenants().named("acme")).isNull();
+    }
+
+    @Test
     void itsLatestOwnerInheritsNoSuspension() {
         cluster.createPartition("orders");
         Runnable rollBack = cluster.backUpControllers();
