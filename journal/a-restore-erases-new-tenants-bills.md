@@ -8,7 +8,7 @@ says to use that. Creating it again set its bill to 0. And where a name had gone
 **Fix.** It now keeps the name and id of every forgotten tenant that took its name as the restored metadata knows it. The tenant has no logins or quotas. The preview tells namesakes apart by their ids.
 
 A tester of that fix showed that a node which had missed a name's change of hands could bring the first owner's id back, and its bill with it. A name that the restored metadata doesn't use now gets the row of the node that knew the most.
-A tester of that found two more faults, both fixed: a tenant that had been deleted on a fork came back, and a name's latest owner got an earlier one's suspension. A deletion that the kept metadata has now stands unless a node knows the very next owner, even one that has left too, as a further tester showed that it must.
+A tester of that found two more faults, both fixed: a tenant that had been deleted on a fork came back, and a name's latest owner got an earlier one's suspension. A deletion that the kept metadata has now stands unless a node knows the very next owner, even one that has left too, as a further tester showed that it must. That one also saw the latest owner's own suspension dropped if a stale node answered last, which is fixed too.
 The tester before had also found that our first advice, to save the bills before accepting the loss, came too late: nodes that start on the restored metadata already hide the later tenant's totals.
 
 **Tests.** `OldCatalogTest.oneWithNoOlderTopicKeepsItsBill…`, `.aNameThatChangedHandsSince…` and `LossPreviewTest.itNamesATenantWhoseNamesLastOwner…`.

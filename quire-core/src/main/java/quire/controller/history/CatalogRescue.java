@@ -191,6 +191,7 @@ public final class CatalogRescue {
                                 .owns(ours.id().value());
         if (isDue) {
             tenants.put(name, latest.bare());
+            takeFrom(latest);
         }
     }
 

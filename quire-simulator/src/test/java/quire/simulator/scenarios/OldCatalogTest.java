@@ -158,6 +158,31 @@ class OldCatalogTest {
     }
 
     @Test
+    void aLatestOwnerKeepsItsOwnSuspensionThoughANodeThatKnowsLessAnswersLast() {
+        cluster.createPartition("orders");
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 100));
+        order(new TenantCommand.Delete("acme", true));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 200));
+        cluster.runFor(ofSeconds(5));
+        cluster.node(4).kill();
+        cluster.runFor(ofSeconds(5));
+        order(new TenantCommand.Delete("acme", true));
+        order(new TenantCommand.Create(new Tenant("acme", List.of(), Map.of()), 300));
+        order(new TenantCommand.SetSuspended("acme", true));
+        cluster.runFor(ofSeconds(5));
+
+        accept(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
+        var late = cluster.network().hold(sent -> sent.from() == 4 && sent.message() instanceof ControlMessage.Recollection);
+        cluster.runFor(ofSeconds(1));
+        late.deliver();
+        cluster.runFor(ofSeconds(10));
+        cluster.healAndSettle();
+
+        assertThat(tenants().isSuspended("acme")).isTrue();
+    }
+
+    @Test
     void itsLatestOwnerInheritsNoSuspension() {
         cluster.createPartition("orders");
         Runnable rollBack = cluster.backUpControllers();
