@@ -7,4 +7,4 @@ Meanwhile the new leader heard nothing from its only partner in sync, took the f
 
 **Not tried.** A leader could stay while any other replica answers it. That changes when every leader resigns, also one whose own links are at fault.
 
-**Test.** `LossyPartnerTest` is expected to fail. It shows the resignation, and not the whole stall.
+**Test.** `LossyPartnerTest` is expected to fail. It shows the resignation, and not the whole stall. In seed 23164, which `RandomSchedulesTest` expects to fail, the lead also goes back to the lossy node while the third replica is out of sync. We didn't trace that one further.

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RandomSchedulesTest {
     @Test
@@ -16,6 +19,14 @@ class RandomSchedulesTest {
 
         assertThat(result.failures().values()).isEmpty();
         assertThat(result.reached()).containsOnlyKeys(Situation.values());
+    }
+
+    /** A change that shifts the schedules can make this pass without mending anything. */
+    @ParameterizedTest
+    @ValueSource(longs = {22209, 23164})
+    @ExpectedToFail("A node that loses large packets is given the lead back")
+    void writesResumeInTheRareSchedulesThatStall(long seed) {
+        Schedule.run(seed, null);
     }
 
     @Test

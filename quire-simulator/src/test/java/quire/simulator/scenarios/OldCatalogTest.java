@@ -173,7 +173,8 @@ class OldCatalogTest {
         cluster.runFor(ofSeconds(5));
 
         accept(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
-        var late = cluster.network().hold(sent -> sent.from() == 4 && sent.message() instanceof ControlMessage.Recollection);
+        var late = cluster.network()
+                .hold(sent -> sent.from() == 4 && sent.message() instanceof ControlMessage.Recollection);
         cluster.runFor(ofSeconds(1));
         late.deliver();
         cluster.runFor(ofSeconds(10));
