@@ -136,3 +136,33 @@ bin/failover --nodes 30 --partitions 150000 --rate 50000 --warmup 25 --event kil
 
 The clear costs are 2.2 cores, or 12%, nearly ten times the metadata, and about 30 ms on the hot p99. The stalls' ranges overlap. We didn't look into why the two other journals changed.
 Here the new build carried 50,000 msgs/s at 150,000 partitions, through kills, at a quiet p99 near the one at which the busy host allowed 5,985. That too points at the host.
+
+## Both partition counts on one machine
+
+`00668c1` and `37d672c8` took turns, three times each, on one 32-core virtual machine that ran nothing else. Each run searched at 1,000 partitions and then at 150,000.
+All twelve searches ended, and every message was verified. Nothing was rerun. **The host was busy, and unevenly: it withheld 4 to 23% of the CPU.**
+
+```
+bin/compare --nodes 30 --runs 1 --case quire:1000 --case quire:150000 -- --start-rate 50000 --warmup 25 --probe 5 --duration 30 --patience 20
+```
+
+| build | partitions | sustained msgs/s, in order | broker cores | quiet p99 to the acknowledgement, ms | quiet p99 to the read, ms |
+|---|---|---|---|---|---|
+| `00668c1` | 1,000 | 47,880; 135,425; 95,761 | 16.4; 18.4; 18.6 | 46; 40; 28 | 48; 43; 29 |
+| `00668c1` | 150,000 | 44,196; 180,000; 187,970 | 14.8; 19.8; 19.5 | 49; 41; 42 | 51; 42; 43 |
+| `37d672c8` | 1,000 | 47,880; 15,598; 125,092 | 16.6; 13.4; 18.8 | 48; 50; 36 | 51; 52; 41 |
+| `37d672c8` | 150,000 | 47,880; 40,262; 95,761 | 18.1; 17.0; 19.7 | 35; 41; 33 | 36; 43; 35 |
+
+| build | rate at 150,000 over rate at 1,000, run by run | CPU that the host withheld, % |
+|---|---|---|
+| `00668c1` | 0.92; 1.33; 1.96 | 19; 4; 4 |
+| `37d672c8` | 1.00; 2.58; 0.77 | 17; 23; 7 |
+
+The last column is the time that the machine's CPUs waited for the host's, over 32 times the run's length. It covers both searches of a run, and may have differed between them.
+
+**In all six runs, 150,000 partitions sustained at least 75% of what 1,000 did**, the new build's calmest run only just. The earlier shortfall of over 90% didn't recur.
+But this is weak evidence: the ratios run from 0.77 to 2.58, and one build's rate at one count varied up to eightfold, so the noise is larger than the 25% in question.
+
+The new build's medians are lower: 47,880 at both counts, against 95,761 at 1,000 and 180,000 at 150,000. The ranges overlap, and the host withheld more from it, a median of 17% against 4%.
+In the first pair, where both lost about as much CPU, the rates were alike, and the new build took 0.2 more cores at 1,000, and 3.3 more at 150,000 for a rate 8% higher.
+In the last and calmest pair it sustained 31% more at 1,000 and 49% less at 150,000. So these runs neither show nor rule out that the fixes lowered the sustained rate.

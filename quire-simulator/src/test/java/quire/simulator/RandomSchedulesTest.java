@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RandomSchedulesTest {
@@ -21,12 +19,17 @@ class RandomSchedulesTest {
         assertThat(result.reached()).containsOnlyKeys(Situation.values());
     }
 
-    /** A change that shifts the schedules can make this pass without mending anything. */
-    @ParameterizedTest
-    @ValueSource(longs = {22209, 23164})
-    @ExpectedToFail("A node that loses large packets is given the lead back")
-    void writesResumeInTheRareSchedulesThatStall(long seed) {
-        Schedule.run(seed, null);
+    /** A change that shifts the schedules can make this and the next pass without mending anything. */
+    @Test
+    @ExpectedToFail("A leader that can't get a handoff gives way, and is given the lead back")
+    void writesResumeInTheRareScheduleOfALostHandoff() {
+        Schedule.run(22209, null);
+    }
+
+    @Test
+    @ExpectedToFail("The lead goes back to a node that loses large packets")
+    void writesResumeInTheRareScheduleOfALossyPartner() {
+        Schedule.run(23164, null);
     }
 
     @Test
