@@ -342,3 +342,32 @@ No acknowledged message was lost, duplicated or reordered in the partitions that
 | P83, P85 | not checked | |
 | P84 | held | `FormatEvolutionTest`, 11 tests |
 | Usage for billing | held | Never fell, and lay between acknowledged and sent bytes, across SIGTERM, a kill, an empty and an old disk, and a kill of all |
+
+## After the last fix, at 637119c8
+A tester who wrote none of the broker repeated the recorded runs once, on new seeds, seven at once on four cores each, with every node its own process. Nothing was rerun.
+Outside one accepted loss, no acknowledged message was lost, duplicated or reordered. **P31 broke** for default clients, which is a known issue, **and the check of P81 failed**, probably through its way of measuring.
+
+| run | seed | faults | acknowledged | result |
+|---|--:|--:|--:|---|
+| The outside recorder: one fault at a time, with TLS | 988659 | 10 | 647,631 | **P31 broke**: on a frozen node, default Java waited 30 s and librdkafka 48. With the published timeouts, 4.5 s at worst |
+| The same: overlapping faults on six nodes, untimed | 988660 | 50 | 598,122 | all held |
+| `bin/faults --thorough --librdkafka`, with drawn kinds | 988661 | 10 | 608,484 | all held; 8.4 s at worst with a quorum, and 43.4 s after one returned, on starved cores |
+| The fourth check's recorder, and its fetches at a deposed leader | 988662 | 15 | 37,855 | all held |
+| The fifth check's recorder, at 150,000 partitions | 988670 | 5 | 67,070 | **P81's check failed**; all else held |
+| The same: ten other runs, whose faults include the operator's steps | 988663 to 988669, 988671 to 988673 | 35 | 365,357 | all held |
+| **together** | | **125** | **2,324,519** | |
+
+- **P81.** The check lets a node's heap grow by 30% and 15 MB between its last two samples. One node's three samples were 171, 123 and 264 MB, of 700; the other four passed. The check collects garbage on all five nodes
+  and only then reads their heaps, under load, so it counts new garbage too: another node's fell from 256 to 137 MB, and earlier passing runs read up to 279. Open files were level, and no node ran out of memory. That suggests noise, but doesn't exclude a leak.
+  The run's churn of producers also fell behind, at about 870 a second of the 1,500 asked for.
+- **The accepted loss**, of three old disks, took 1,265 messages, none acknowledged over a second before the disks were copied. Both producers went on, so P9's earlier break didn't show, and no consumer skipped a message.
+- **Held**, as far as the fifth check's table goes for each: P1 to P27, P29, P32 to P39, P42 to P49, P52 to P57, P59 to P74, P77 to P79 and P83.
+  In part: P30 (fetches in crowds; no `bin/differential`), P40 (no other format), P41 (one drain), P50 (five moves by the policy, one of them home), P58 (one full disk) and P85 (`verify` only).
+- **Broken:** P31, for default clients without a front door. It held with the published timeouts.
+- **Not settled:** P81, as above, and P80. Recovery took 911 ms beside failovers of 808 to 913, and 589 beside 322 to 812, with six times a node's share of partitions.
+- **Not checked:** P28 and P51, whose faults weren't drawn; P75, P76, P82 and P84; kafkajs, rate quotas and usage for billing.
+
+### The long runs
+- `bin/plant-bugs` caught all 41 at a163fe3e.
+- Of seeds 1 to 82500 at a163fe3e, two failed, both by stalling under one node's loss of large packets: [22209](a-lossy-leader-gets-the-lead-back.md) and [23164](a-fit-leader-resigns-to-a-lossy-node.md). Both are open.
+- Of seeds 1000001 to 1050000 at 5d153e0a, one failed, and [is fixed](queries-in-step-keep-to-one-replica.md).
