@@ -346,3 +346,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-fit-leader-resigns-to-a-lossy-node](a-fit-leader-resigns-to-a-lossy-node.md): open; while the third replica catches up, the lead can go back to the node at fault
 - [short-timeouts-keep-a-lossy-leader](short-timeouts-keep-a-lossy-leader.md): open; each hang-up discards the evidence against the leader
 - [a-lossy-leader-gets-the-lead-back](a-lossy-leader-gets-the-lead-back.md): open; a handover for a lost handoff is undone before it helps
+- [a-slow-disk-stalls-a-moved-partition](a-slow-disk-stalls-a-moved-partition.md): open and untraced; one schedule in 100,000

@@ -369,5 +369,5 @@ Outside one accepted loss, no acknowledged message was lost, duplicated or reord
 
 ### The long runs
 - `bin/plant-bugs` caught all 41 at a163fe3e.
-- Of seeds 1 to 82500 at a163fe3e, two failed, both by stalling under one node's loss of large packets: [22209](a-lossy-leader-gets-the-lead-back.md) and [23164](a-fit-leader-resigns-to-a-lossy-node.md). Both are open.
+- Of seeds 1 to 100000 at a163fe3e, three failed. [93471](a-slow-disk-stalls-a-moved-partition.md) stalled beside a slow disk, and two stalled under one node's loss of large packets: [22209](a-lossy-leader-gets-the-lead-back.md) and [23164](a-fit-leader-resigns-to-a-lossy-node.md). All three are open.
 - Of seeds 1000001 to 1050000 at 5d153e0a, one failed, and [is fixed](queries-in-step-keep-to-one-replica.md).

@@ -19,7 +19,7 @@ class RandomSchedulesTest {
         assertThat(result.reached()).containsOnlyKeys(Situation.values());
     }
 
-    /** A change that shifts the schedules can make this and the next pass without mending anything. */
+    /** A change that shifts the schedules can make this and the next two pass without mending anything. */
     @Test
     @ExpectedToFail("A leader that can't get a handoff gives way, and is given the lead back")
     void writesResumeInTheRareScheduleOfALostHandoff() {
@@ -30,6 +30,12 @@ class RandomSchedulesTest {
     @ExpectedToFail("The lead goes back to a node that loses large packets")
     void writesResumeInTheRareScheduleOfALossyPartner() {
         Schedule.run(23164, null);
+    }
+
+    @Test
+    @ExpectedToFail("A partition that has just moved takes no writes beside a slow disk")
+    void writesResumeInTheRareScheduleOfASlowDisk() {
+        Schedule.run(93471, null);
     }
 
     @Test
