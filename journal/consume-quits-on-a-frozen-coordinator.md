@@ -4,6 +4,7 @@
 
 **Cause.** Its consumer gave one request as long as a whole call, so a commit to the frozen node left no time for another.
 
-**Fix.** A request gets 20 s of the 30. We first gave it 10, and a tester of that showed that a message of 900 kB then never arrived over 512 kbit/s.
+**Fix.** A group's request gets 10 s of the 30, and any other 20. With 10 s, a tester showed, a message of 900 kB never arrives over 512 kbit/s. But with 20 s for groups too the test failed once,
+probably because the search for the new coordinator went to the frozen node as well.
 
-**Test.** `ConsumeThroughAFreezeTest`. **Cost.** A fetch that takes over 20 s, instead of 30, is sent again for ever. Over such a link, give `-X request.timeout.ms=60000`.
+**Test.** `ConsumeThroughAFreezeTest`. **Cost.** A fetch that takes over 20 s, or 10 s with `--group`, instead of 30, is sent again for ever. Over such a link, give `-X request.timeout.ms=60000`.

@@ -138,6 +138,8 @@ final class ConsumeCommand implements Callable<Integer> {
         settings.put("fetch.max.wait.ms", (int) POLL.toMillis());
         if (group != null) {
             settings.put("group.id", group);
+            // After a commit to a frozen node, the search for its successor can go to that node too.
+            settings.put("request.timeout.ms", 10_000);
         }
         return settings;
     }

@@ -48,7 +48,7 @@ final class KafkaClients {
     KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> own) {
         var defaults = new HashMap<>(own);
         // So that a frozen node leaves time to try another, and yet a slow link can bring a whole fetch.
-        defaults.put("request.timeout.ms", 20_000);
+        defaults.putIfAbsent("request.timeout.ms", 20_000);
         defaults.put("default.api.timeout.ms", 30_000);
         defaults.put("allow.auto.create.topics", false);
         return new KafkaConsumer<>(settings(defaults), new ByteArrayDeserializer(), new ByteArrayDeserializer());
