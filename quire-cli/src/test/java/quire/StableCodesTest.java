@@ -48,6 +48,7 @@ class StableCodesTest {
                         "Fate 0=AVAILABLE 1=REJECTED 2=EXHAUSTED 3=ACCEPTED 4=DEAD_LETTERED 5=DROPPED 6=SKIPPED 7=ADMITTED",
                         "QueueResult 0=UNAVAILABLE 1=OK 2=NOT_LEADER 3=NO_QUEUE 4=NOT_LOCKED 5=NO_RENEWALS 6=TOO_MANY",
                         "Verb 0=DESCRIBE 1=DESCRIBE_WITH_AGE 2=START 3=START_AT_TIME 4=RESET 5=DROP",
+                        "Ruling 0=GRANTED 1=NOT_COORDINATOR 2=BUSY 3=UNKNOWN_PRODUCER 4=FENCED 5=EPOCH_ENDED 6=INVALID_STATE 7=OVER_QUOTA",
                         "DiskState 0=NEW 1=LOST 2=KEPT",
                         "Stage 0=WAITING 1=CATCHING_UP 2=OPEN");
     }

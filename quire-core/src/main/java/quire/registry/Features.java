@@ -9,6 +9,7 @@ import quire.feature.retention.RetentionFeature;
 import quire.feature.tiering.backup.BackupFeature;
 import quire.feature.tiering.status.TierInspector;
 import quire.feature.tiering.write.UploadFeature;
+import quire.feature.transactions.TransactionsFeature;
 import quire.feature.usage.UsageFeature;
 import quire.spi.Feature;
 
@@ -23,6 +24,7 @@ public final class Features {
             new CompactionFeature(),
             new MovesFeature(), // messages 112 to 127
             new QueuesFeature(), // messages 208 to 223
+            new TransactionsFeature(), // messages 240 to 251
             new UsageFeature()); // messages 128 to 143
 
     private Features() {}
