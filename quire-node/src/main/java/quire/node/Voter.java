@@ -59,7 +59,10 @@ final class Voter implements Quorum.Listener {
                 fuse::blow);
         Settings settings = config.settings();
         var rules = new ControllerConfig(
-                PoolLayout.of(settings.get(Settings.JOURNALS), settings.get(Settings.REPLICATION_WIDTH)),
+                PoolLayout.of(
+                        settings.get(Settings.JOURNALS),
+                        settings.get(Settings.REPLICATION_WIDTH),
+                        settings.get(Settings.GROUP_JOURNALS)),
                 settings.get(Settings.FAILURE_SILENCE_MS),
                 1000L * settings.get(Settings.REBUILD_GRACE_SECONDS),
                 1000L * settings.get(Settings.CONTROLLER_REPLACE_SECONDS));

@@ -28,7 +28,10 @@ import quire.bench.wire.RequestSender;
  * <p>The groups have no members, like consumers that assign their own partitions, so nothing rebalances.
  */
 final class GroupCommits extends SideLoad {
-    private static final int CLIENTS = 32;
+    private static final int FEWEST_CLIENTS = 32;
+
+    /** A connection's requests are served one by one, so more would measure only their own queue. */
+    private static final int GROUPS_PER_CLIENT = 400;
 
     private final List<Group> groups;
     private final long intervalNanos;
@@ -36,10 +39,11 @@ final class GroupCommits extends SideLoad {
     GroupCommits(SideLoads shared, int count, Duration interval) {
         super(shared);
         intervalNanos = interval.toNanos();
+        int clients = Math.max(FEWEST_CLIENTS, count / GROUPS_PER_CLIENT);
         List<RequestSender> callers =
-                Stream.generate(shared::newCaller).limit(CLIENTS).toList();
+                Stream.generate(shared::newCaller).limit(clients).toList();
         groups = IntStream.range(0, count)
-                .mapToObj(number -> new Group(number, callers.get(number % CLIENTS)))
+                .mapToObj(number -> new Group(number, callers.get(number % clients)))
                 .toList();
         // The first request makes a new cluster create its offsets topic, which is no part of a commit's wait.
         groups.getFirst().readBack();

@@ -7,12 +7,19 @@ public interface PoolLayout {
     /** For a {@link #width} that has no limit. */
     int ANY_WIDTH = 0;
 
-    /** Coordinators can spread over this many nodes. Shards never move, so the number can't follow the cluster's size. */
+    /** The fewest that a cluster gets, and so the size to which a small one can grow with a coordinator on every node. */
     int GROUP_JOURNALS = 30;
 
-    /** @param journals how many the cluster has in all, or 0 to go by the number of its nodes */
     static PoolLayout of(int journals, int width) {
-        return journals > 0 ? new Fixed(journals) : new PerNode(10, 5, GROUP_JOURNALS, width);
+        return of(journals, width, GROUP_JOURNALS);
+    }
+
+    /**
+     * @param journals how many the cluster has in all, or 0 to go by the number of its nodes
+     * @param fewestForGroups in that second case
+     */
+    static PoolLayout of(int journals, int width, int fewestForGroups) {
+        return journals > 0 ? new Fixed(journals) : new PerNode(10, 5, 1, fewestForGroups, width);
     }
 
     /** @param partitions how many the cluster has, with those that are being created */
@@ -29,14 +36,19 @@ public interface PoolLayout {
         return 8;
     }
 
-    /** Each node leads so many quiet and hot journals. The group journals are the whole cluster's. */
-    record PerNode(int quiet, int hot, int groups, int width) implements PoolLayout {
+    /** Each node leads so many journals of each kind. Shards never move, so those for groups count only when the shards are made. */
+    record PerNode(int quiet, int hot, int groups, int fewestForGroups, int width) implements PoolLayout {
+        /** With as many group journals whatever the cluster's size. */
+        public PerNode(int quiet, int hot, int groupJournals, int width) {
+            this(quiet, hot, 0, groupJournals, width);
+        }
+
         @Override
         public int wanted(JournalKind kind, int nodes, long partitions) {
             return switch (kind) {
                 case QUIET -> quiet * nodes;
                 case HOT -> hot * nodes;
-                case GROUPS -> groups;
+                case GROUPS -> Math.max(fewestForGroups, groups * nodes);
             };
         }
 

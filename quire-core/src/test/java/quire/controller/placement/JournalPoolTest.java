@@ -141,6 +141,24 @@ class JournalPoolTest {
     }
 
     @Test
+    void eachOfAHundredNodesCoordinatesGroups() {
+        assertAllAre(PoolModel.inUse(100, 0, 4).led(GROUPS), 1);
+    }
+
+    @Test
+    void aSmallClusterThatAskedForMoreGroupJournalsSpreadsThemAsItGrows() {
+        var model = new PoolModel(PoolLayout.of(0, 4, 45), _ -> "");
+        model.addNodes(3);
+        model.use();
+        model.addNodes(42);
+        model.run(60);
+        model.runUntilStill();
+
+        assertAllAre(model.held(model.journals(GROUPS)), 3);
+        assertThat(model.led(GROUPS).getMax()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void aLostNodeIsRebuiltOnManyOthersAndItsQuietJournalsFirst() {
         PoolModel model = PoolModel.inUse(6, 3, 4);
         model.kill(2);

@@ -60,7 +60,7 @@ final class PoolModel {
 
     void use() {
         pool.replenish(pending, 1);
-        pool.addGroupJournals(pending, 61);
+        pool.addGroupJournals(pending, 1021);
     }
 
     void addNodes(int count) {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -17,13 +17,11 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.groups.api.ListingShares.Share;
 import quire.groups.coordinator.Futures;
-import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.StaleMetadataException;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
-import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
 /**
@@ -125,16 +123,16 @@ public final class CompleteListing {
                         context.executor());
     }
 
-    /** The shards to list. Null while any at all has no coordinator. */
+    /** The journals to list. Null while any at all has no coordinator. */
     private @Nullable Map<Part, List<Integer>> plan(long askedNanos, RequestContext context) {
-        Topic shards = directory.catalog().topic(InternalTopics.GROUPS);
+        Set<Integer> journals = shares.groupJournals();
         Topology topology = directory.topology();
         // This thread may have seen a change before the listeners were told.
         shares.topologyChanged();
         boolean wantsAll = mergesAnswers(context);
-        Map<Part, List<Integer>> shardsByPart = new LinkedHashMap<>();
-        for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
-            JournalRow row = topology.journal(shards.birthJournal(shard));
+        Map<Part, List<Integer>> journalsByPart = new LinkedHashMap<>();
+        for (int journal : journals) {
+            JournalRow row = topology.journal(journal);
             // Whoever's share it is, since any node may get it, and a client asks again only those that refuse.
             if (!hasCoordinator(row, topology)) {
                 return null;
@@ -142,27 +140,24 @@ public final class CompleteListing {
             Share share = wantsAll ? Share.OURS : shares.of(row, topology, askedNanos);
             if (share != Share.ANOTHERS) {
                 int lister = share == Share.OURS ? broker.nodeId() : ListingShares.listerOf(row, topology);
-                shardsByPart
+                journalsByPart
                         .computeIfAbsent(new Part(row.leader(), share, lister), _ -> new ArrayList<>())
-                        .add(shard);
+                        .add(journal);
             }
         }
-        return shardsByPart;
+        return journalsByPart;
     }
 
     private CompletableFuture<List<ListedGroup>> list(
-            Part part, List<Integer> shards, long askedNanos, RequestContext context, ListGroupsRequestData request) {
+            Part part, List<Integer> journals, long askedNanos, RequestContext context, ListGroupsRequestData request) {
         if (part.share() != Share.ANOTHERS_UNLESS_DOUBTED) {
-            return list(part, shards, context, request);
+            return list(part, journals, context, request);
         }
-        Topic topic = Objects.requireNonNull(directory.catalog().topic(InternalTopics.GROUPS));
-        List<Integer> journals =
-                shards.stream().map(topic::birthJournal).distinct().toList();
         return shares.undoubtedBy(part.lister(), journals, askedNanos)
                 .thenComposeAsync(
                         undoubted -> {
-                            List<Integer> doubted = shards.stream()
-                                    .filter(shard -> !undoubted.contains(topic.birthJournal(shard)))
+                            List<Integer> doubted = journals.stream()
+                                    .filter(journal -> !undoubted.contains(journal))
                                     .toList();
                             return doubted.isEmpty()
                                     ? CompletableFuture.completedFuture(List.of())
@@ -172,8 +167,8 @@ public final class CompleteListing {
     }
 
     private CompletableFuture<List<ListedGroup>> list(
-            Part part, List<Integer> shards, RequestContext context, ListGroupsRequestData request) {
-        return listings.list(part.coordinator(), shards, context.caller(), request, context.executor())
+            Part part, List<Integer> journals, RequestContext context, ListGroupsRequestData request) {
+        return listings.list(part.coordinator(), journals, context.caller(), request, context.executor())
                 .thenCompose(groups -> part.share() != Share.OURS && !groups.isEmpty()
                         ? Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE)
                         : CompletableFuture.completedFuture(groups));

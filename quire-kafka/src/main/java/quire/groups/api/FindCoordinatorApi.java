@@ -31,10 +31,10 @@ import quire.model.metadata.Topology;
 /** Names the leader of a group's shard. The cluster's first such request creates the shards. */
 public final class FindCoordinatorApi {
     /**
-     * About 500 groups each at 30,000 groups. A prime, because the library places groups by {@code String.hashCode},
-     * whose low bits spread numbered names very badly.
+     * For a new cluster. One that has its shards keeps their number, which is 61 if 27be2b82 made them. A prime, because
+     * the library places groups by {@code String.hashCode}, whose low bits spread numbered names very badly.
      */
-    private static final int SHARDS = 61;
+    private static final int SHARDS = 1021;
 
     private static final long CREATION_TIMEOUT_MILLIS = 2000;
     /** librdkafka and kafkajs go no higher than this. */

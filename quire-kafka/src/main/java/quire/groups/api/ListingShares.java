@@ -4,10 +4,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import quire.broker.FrontEndPeers;
 import quire.broker.ServingState;
+import quire.groups.coordinator.ShardLayout;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.UnadvertisedBrokers;
 import quire.model.codec.ByteReader;
@@ -48,6 +51,7 @@ public final class ListingShares implements FrontEndPeers.Listener {
     private final LongSupplier nanoClock;
     private final Map<Integer, Integer> listerByJournal = new HashMap<>();
     private final Map<Integer, Long> changeNanosByJournal = new HashMap<>();
+    private @Nullable ShardLayout layout;
     private long startNanos;
     private boolean hasServed;
 
@@ -75,11 +79,17 @@ public final class ListingShares implements FrontEndPeers.Listener {
             listerByJournal.clear();
             changeNanosByJournal.clear();
         }
-        Topic shards = broker.cluster().catalog().topic(InternalTopics.GROUPS);
+        Set<Integer> journals = groupJournals();
         Topology topology = broker.cluster().topology();
-        for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
-            note(topology.journal(shards.birthJournal(shard)), topology);
+        journals.forEach(journal -> note(topology.journal(journal), topology));
+    }
+
+    /** Those that hold shards. None until the cluster's first group. */
+    synchronized Set<Integer> groupJournals() {
+        if (layout == null && broker.cluster().catalog().topic(InternalTopics.GROUPS) instanceof Topic shards) {
+            layout = new ShardLayout(shards);
         }
+        return layout == null ? Set.of() : layout.journals();
     }
 
     private void note(JournalRow row, Topology topology) {

@@ -21,7 +21,7 @@ import quire.model.codec.ByteWriter;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
 
-/** Lists a caller's groups in some shards at the node that coordinates them, whether that is this one or another. */
+/** Lists a caller's groups in some journals at the node that coordinates them, whether that is this one or another. */
 public final class ShardListings {
     /** Of the questions between front ends. */
     public static final int KIND = 0;
@@ -39,9 +39,9 @@ public final class ShardListings {
 
     /** Fails unless that node's followers confirm, after the call, that it coordinates them all. */
     CompletableFuture<List<ListedGroup>> list(
-            int node, List<Integer> shards, Caller caller, ListGroupsRequestData request, Executor executor) {
+            int node, List<Integer> journals, Caller caller, ListGroupsRequestData request, Executor executor) {
         if (node == broker.nodeId()) {
-            return coordinator.list(caller, request, shards);
+            return coordinator.list(caller, request, journals);
         }
         byte[] question = new ByteWriter()
                 .int32(KIND)
@@ -49,7 +49,7 @@ public final class ShardListings {
                 .string(Objects.requireNonNullElse(caller.tenant(), ""))
                 .int64(caller.tenantId())
                 .bytes(encode(request))
-                .list(shards, (shard, out) -> out.int32(shard))
+                .list(journals, (journal, out) -> out.int32(journal))
                 .toArray();
         return broker.askFrontEnd(node, question)
                 .thenApplyAsync(

@@ -2,6 +2,7 @@ package quire.groups.coordinator;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -10,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
@@ -29,7 +33,23 @@ final class CatalogFeed {
         public Set<Uuid> changedTopicIds() {
             return createdTopicIds;
         }
+
+        /** At least one. */
+        Iterator<Delta> inParts() {
+            List<Delta> parts = Stream.concat(createdTopicIds.stream(), deletedTopicIds.stream())
+                    .gather(Gatherers.windowFixed(TOPICS_PER_TURN))
+                    .map(ids -> new Delta(among(ids, createdTopicIds), among(ids, deletedTopicIds), image))
+                    .toList();
+            return (parts.isEmpty() ? List.of(this) : parts).iterator();
+        }
+
+        private static Set<Uuid> among(List<Uuid> ids, Set<Uuid> all) {
+            return ids.stream().filter(all::contains).collect(Collectors.toSet());
+        }
     }
+
+    /** Each loaded shard looks for each changed topic's subscribers, ahead of all requests. */
+    private static final int TOPICS_PER_TURN = 64;
 
     private final Catalog catalog;
     private final EmbeddedGroupCoordinator library;
@@ -105,8 +125,18 @@ final class CatalogFeed {
             }
         }
         if (!names.isEmpty()) {
-            library.runtime().onMetadataUpdate(delta, topics);
+            publish(delta.inParts());
         }
-        onDeletion.accept(deleted);
+        if (!deleted.isEmpty()) {
+            onDeletion.accept(deleted);
+        }
+    }
+
+    /** The library has all the topics after the first part. The others only tell it which groups to assign anew. */
+    private void publish(Iterator<Delta> parts) {
+        library.runtime().onMetadataUpdate(parts.next(), topics);
+        if (parts.hasNext()) {
+            library.scheduler().housekeeping().execute(() -> worker.run(() -> publish(parts)));
+        }
     }
 }

@@ -144,7 +144,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                         : Errors.maybeUnwrapException(failure) instanceof RetriableException)
                 .thenCompose(safe -> safe
                         ? asked
-                        : confirm(List.of(hosted), Errors.NOT_COORDINATOR).thenCompose(_ -> asked));
+                        : hosted.log.confirm().thenCompose(leads -> leads ? asked : refuse(Errors.NOT_COORDINATOR)));
     }
 
     /**
@@ -195,22 +195,26 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                 : CompletableFuture.completedFuture(!isAssignedHere(topic, shard));
     }
 
-    /** The caller's groups in these shards. It fails unless this node coordinates them all. */
+    /** The caller's groups in these journals. It fails unless this node coordinates all their shards. */
     public CompletableFuture<List<ListedGroup>> list(
-            Caller caller, ListGroupsRequestData request, List<Integer> wanted) {
+            Caller caller, ListGroupsRequestData request, List<Integer> journals) {
         Shards running = shards;
+        var leaderships = new ArrayList<LedJournal>();
         var all = new ArrayList<HostedShard>();
-        for (int shard : wanted) {
-            HostedShard hosted = running == null ? null : running.serving(shard);
-            if (hosted == null) {
+        for (int journal : journals) {
+            Shards.ServedJournal served = running == null ? null : running.servingAllOf(journal);
+            if (served == null) {
                 return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
             }
-            all.add(hosted);
+            leaderships.add(served.leadership());
+            all.addAll(served.shards());
         }
-        return Futures.all(
-                        all.stream().map(shard -> shard.list(caller, request)).toList())
+        return Futures.all(all.stream()
+                        .filter(shard -> shard.mayHoldGroupsOf(caller))
+                        .map(shard -> shard.list(caller, request))
+                        .toList())
                 .exceptionallyCompose(_ -> refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
-                .thenCompose(listed -> confirm(all, Errors.COORDINATOR_NOT_AVAILABLE)
+                .thenCompose(listed -> confirm(leaderships)
                         .thenApply(_ -> listed.stream().flatMap(List::stream).toList()));
     }
 
@@ -229,10 +233,11 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         return worker::run;
     }
 
-    private static CompletableFuture<?> confirm(List<HostedShard> shards, Errors otherwise) {
-        return Futures.all(shards.stream().map(shard -> shard.log.confirm()).toList())
-                .thenCompose(confirmed ->
-                        confirmed.contains(false) ? refuse(otherwise) : CompletableFuture.completedFuture(true));
+    private static CompletableFuture<?> confirm(List<LedJournal> journals) {
+        return Futures.all(journals.stream().map(LedJournal::confirm).toList())
+                .thenCompose(confirmed -> confirmed.contains(false)
+                        ? refuse(Errors.COORDINATOR_NOT_AVAILABLE)
+                        : CompletableFuture.completedFuture(true));
     }
 
     /** Without a controller, the journal's row may go on naming this node long after it has been deposed. */

@@ -24,8 +24,10 @@ import quire.model.metadata.Topic;
 final class CoordinatorStorage
         implements PartitionWriter, CoordinatorLoader<CoordinatorRecord>, Serializer<CoordinatorRecord> {
     /** The library keeps a buffer of this size for each shard. A larger write still becomes one batch. */
+    static final int BUFFER_BYTES = 8 << 10;
+
     private static final LogConfig SMALL_BATCHES =
-            new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 32 << 10));
+            new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, BUFFER_BYTES));
 
     private record Hosted(HostedShard shard, ShardLoader loader) {}
 

@@ -111,7 +111,7 @@ public record EmbeddedGroupCoordinator(
                 // Each write is a batch of its own, so it is charged to its tenant, and fails nobody else's.
                 .withAppendLingerMs(OptionalInt.of(0))
                 .withWriteTimeout(Duration.ofMillis(config.offsetCommitTimeoutMs()))
-                .withCachedBufferMaxBytesSupplier(config::cachedBufferMaxBytes)
+                .withCachedBufferMaxBytesSupplier(() -> CoordinatorStorage.BUFFER_BYTES)
                 .withCoordinatorRuntimeMetrics(runtimeMetrics)
                 .withCoordinatorMetrics(groupMetrics)
                 .build();

@@ -53,20 +53,30 @@ final class HostedShard implements GroupWork {
     private final FairScheduler scheduler;
     private final GroupMemory memory;
     private final Catalog catalog;
+    private final OffsetRemovals removals;
     private final CompletableFuture<Void> activated = new CompletableFuture<>();
     private @Nullable GroupCoordinatorShard state;
     private @Nullable GroupMetadataManager groups;
     private @Nullable OffsetLeases leases;
     private @Nullable GroupTurn turn;
     private volatile boolean closed;
+    private volatile boolean isOpen;
+    private volatile @Nullable Runnable putOffLoading;
 
-    HostedShard(int number, ShardLog log, EmbeddedGroupCoordinator library, GroupMemory memory, Catalog catalog) {
+    HostedShard(
+            int number,
+            ShardLog log,
+            EmbeddedGroupCoordinator library,
+            GroupMemory memory,
+            Catalog catalog,
+            OffsetRemovals removals) {
         this.partition = new TopicPartition(Topic.GROUPS, number);
         this.log = log;
         this.library = library;
         this.scheduler = library.scheduler();
         this.memory = memory;
         this.catalog = catalog;
+        this.removals = removals;
         this.tenants = new ShardTenants(catalog.tenants(), this::evict, scheduler.housekeeping());
         this.timers = new GroupTimers(library.timer(), memory, this, this::groupOfTimer);
         this.patterns = new PatternTasks(this, library.matcher(), catalog);
@@ -81,13 +91,28 @@ final class HostedShard implements GroupWork {
     /** Once the library has finished loading. */
     void activate() {
         log.index().groupIds(true).forEach(groupId -> measure(groupId, true));
+        isOpen = true;
         activated.complete(null);
         log.compactIfDue();
     }
 
+    /** Takes requests from now on. The loading must end within one task, and is run before the first of them. Any thread. */
+    void activateAheadOf(Runnable loading) {
+        putOffLoading = loading;
+        isOpen = true;
+        scheduler.housekeeping().execute(this::loadIfPutOff);
+    }
+
+    private void loadIfPutOff() {
+        if (putOffLoading instanceof Runnable loading && !closed) {
+            putOffLoading = null;
+            loading.run();
+        }
+    }
+
     /** Any thread. */
     boolean isActive() {
-        return activated.isDone() && !closed;
+        return isOpen && !closed;
     }
 
     /** Null between the turns of requests. */
@@ -122,6 +147,11 @@ final class HostedShard implements GroupWork {
         });
     }
 
+    /** False if the caller has no group here, nor has had one since the loading. Any thread. */
+    boolean mayHoldGroupsOf(Caller caller) {
+        return caller.isUnrestricted() || (caller.tenant() instanceof String tenant && tenants.holds(tenant));
+    }
+
     /** Any thread. A group that isn't loaded is listed whatever the filters, since it may match them. */
     CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
         return inTurnOf(
@@ -146,6 +176,7 @@ final class HostedShard implements GroupWork {
         CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
         Runnable start = () -> {
             try {
+                loadIfPutOff();
                 started.complete(closed ? Futures.refuse(Errors.NOT_COORDINATOR) : task.get());
             } catch (RuntimeException e) {
                 started.completeExceptionally(e);
@@ -211,14 +242,16 @@ final class HostedShard implements GroupWork {
     /** Removes all of a deleted tenant's groups, in that name's turns. Any thread. */
     private CompletableFuture<Void> evict(String tenant) {
         var more = new AtomicBoolean();
+        removals.begin(tenant);
         return activated
                 .thenComposeAsync(_ -> evictSome(tenant, more), scheduler.laneOf(tenant))
                 .thenCompose(_ -> more.get()
                         ? evict(tenant)
                         : CompletableFuture.runAsync(() -> log.forgetTenant(tenant), scheduler.housekeeping()))
-                // The next loading leaves them out.
                 .whenComplete((_, failure) -> {
+                    removals.end(tenant, 1);
                     if (failure != null) {
+                        // The next loading leaves them out.
                         log.fail();
                     }
                 });

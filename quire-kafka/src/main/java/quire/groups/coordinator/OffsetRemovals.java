@@ -3,8 +3,9 @@ package quire.groups.coordinator;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Counts the removals of deleted topics' offsets, which take many turns in many shards. Until they end, a tenant seems to hold
- * more than it does. Tenants share a fixed number of counters, which at worst has a refusal retried. For any thread.
+ * Counts the removals of deleted topics' offsets and deleted tenants' groups, which take many turns in many shards.
+ * Until they end, a tenant seems to hold more than it does.
+ * Tenants share a fixed number of counters, which at worst has a refusal retried. For any thread.
  */
 final class OffsetRemovals {
     private static final int COUNTERS = 4096;

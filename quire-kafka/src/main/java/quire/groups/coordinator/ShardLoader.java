@@ -27,6 +27,7 @@ final class ShardLoader {
     private final Catalog catalog;
     private final Set<String> unloadable;
     private final Consumer<Throwable> onFailure;
+    private boolean isEmpty;
 
     /** @param unloadable groups whose records the library has thrown on. This adds to them. */
     ShardLoader(
@@ -57,6 +58,17 @@ final class ShardLoader {
                 .whenCompleteAsync((_, failure) -> reportFailure(failure), housekeeping());
     }
 
+    /** For a shard that has never been written. Any thread. */
+    void startEmpty() {
+        shard.activateAheadOf(() -> {
+            isEmpty = true;
+            shard.log.index().chooseGroupsToLoad(unloadable);
+            library.load(shard, this);
+            library.scheduler().runEvents();
+            shard.activate();
+        });
+    }
+
     /** Leaves out deleted tenants' groups, and offsets of topics that were deleted while nobody coordinated the shard. */
     private boolean isWanted(byte[] key, byte[] value) {
         return shard.tenants.accepts(RecordKeys.groupOf(key), RecordFormat.tenantIdOf(value))
@@ -78,14 +90,17 @@ final class ShardLoader {
      * one, and serve a half-read shard.
      */
     CompletableFuture<Void> replayInto(CoordinatorPlayback<CoordinatorRecord> state) {
+        if (isEmpty) {
+            markLoaded(state);
+            return CompletableFuture.completedFuture(null);
+        }
         CompletableFuture<Void> loaded = new CompletableFuture<>();
         shard.log
                 .replay((key, value) -> replay(key, value, state))
                 .thenRunAsync(
                         () -> {
                             shard.log.throwIfEnded();
-                            state.updateLastWrittenOffset(ShardLog.LOADED_POSITION);
-                            state.updateLastCommittedOffset(ShardLog.LOADED_POSITION);
+                            markLoaded(state);
                             loaded.complete(null);
                             library.scheduler().runEvents();
                             shard.activate();
@@ -94,6 +109,11 @@ final class ShardLoader {
                         housekeeping())
                 .whenCompleteAsync((_, failure) -> reportFailure(failure), housekeeping());
         return loaded;
+    }
+
+    private static void markLoaded(CoordinatorPlayback<CoordinatorRecord> state) {
+        state.updateLastWrittenOffset(ShardLog.LOADED_POSITION);
+        state.updateLastCommittedOffset(ShardLog.LOADED_POSITION);
     }
 
     private void replay(byte[] key, byte[] value, CoordinatorPlayback<CoordinatorRecord> state) {

@@ -66,6 +66,11 @@ final class ShardTenants {
         return true;
     }
 
+    /** Any thread. */
+    boolean holds(String name) {
+        return idsByName.containsKey(name);
+    }
+
     /** Whether the groups under this name are still those of a tenant that has been deleted. Any thread. */
     boolean holdsDeleted(String name) {
         return idsByName.get(name) instanceof Long held && !tenants.idOf(name).owns(held);

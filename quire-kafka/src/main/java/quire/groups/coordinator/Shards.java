@@ -1,11 +1,14 @@
 package quire.groups.coordinator;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ import quire.model.metadata.Topology;
 /**
  * Keeps the library coordinating exactly those shards whose journals this node leads. A shard whose write has failed is
  * given up and read again, since nobody knows whether that write will commit. Its state belongs to the scheduler's thread.
+ *
+ * <p>A shard that has never been written has no state here, and is opened by its first request. Any thread may do that, so
+ * this object's lock keeps it apart from a change of leadership.
  */
 public final class Shards implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
@@ -46,6 +52,9 @@ public final class Shards implements Broker.Listener, AutoCloseable {
 
     private static final int DELETED_TOPICS_PER_TURN = 100;
 
+    /** Bounds the tasks that wait when thousands of tenants' topics go at once. */
+    private static final int SHARDS_PER_DELETION_STEP = 32;
+
     private final Broker broker;
     private final Catalog catalog;
     private final Topic topic;
@@ -54,7 +63,9 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     private final EmbeddedGroupCoordinator library;
     private final Executor housekeeping;
     private final CatalogFeed feed;
-    private final List<Shard> shards;
+    private final ShardLayout layout;
+    private final Map<Integer, LedJournal> followed = new ConcurrentHashMap<>();
+    private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
     private final OffsetRemovals removals = new OffsetRemovals();
     private final AtomicLong unloadings = new AtomicLong();
 
@@ -68,8 +79,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         this.library = EmbeddedGroupCoordinator.start(topic, catalog, expiryCheckInterval);
         this.housekeeping = library.scheduler().housekeeping();
         this.feed = new CatalogFeed(catalog, library, worker, this::deleteOffsetsOf);
-        this.shards =
-                IntStream.range(0, topic.partitionCount()).mapToObj(Shard::new).toList();
+        this.layout = new ShardLayout(topic);
     }
 
     /** To be called on the worker. */
@@ -79,16 +89,41 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         broker.listen(started);
         started.feed.start();
         started.housekeeping.execute(() -> {
-            started.shards.forEach(Shard::followLeadership);
+            started.layout.journals().forEach(started::followLeadership);
             started.check(-1);
         });
         return started;
     }
 
+    private synchronized void followLeadership(int journal) {
+        LedJournal led = broker.led(journal);
+        for (int index : layout.shardsIn(journal)) {
+            if (shards.containsKey(index) || (led != null && led.nextOffset(topic.partitionId(index)) > 0)) {
+                shards.computeIfAbsent(index, Shard::new).follow(led);
+            }
+        }
+        // Last, since a listing takes a followed journal's other shards to be empty.
+        followed.compute(journal, (_, _) -> led);
+    }
+
+    /** Null unless this node leads its journal. */
+    private synchronized @Nullable Shard openUnused(int index) {
+        if (!shards.containsKey(index) && followed.get(topic.birthJournal(index)) instanceof LedJournal journal) {
+            Shard shard = new Shard(index);
+            shard.open(journal);
+            shards.put(index, shard);
+        }
+        return shards.get(index);
+    }
+
+    private Stream<HostedShard> hosted() {
+        return shards.values().stream().map(shard -> shard.hosted).filter(Objects::nonNull);
+    }
+
     /** Dropping deleted tenants here only frees their memory. Each request makes the same check. */
     private void check(long tenantsVersionChecked) {
         long version = catalog.tenants().version();
-        for (Shard shard : shards) {
+        for (Shard shard : shards.values()) {
             if (shard.hosted instanceof HostedShard hosted) {
                 if (version != tenantsVersionChecked) {
                     hosted.tenants.evictDeleted();
@@ -100,20 +135,23 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     }
 
     private void deleteOffsetsOf(List<DeletedTopic> deleted) {
+        List<HostedShard> all = hosted().toList();
         deleted.stream()
                 .collect(Collectors.groupingBy(each -> Topic.tenantOf(each.name())))
                 .forEach((tenant, topics) -> topics.stream()
                         .gather(Gatherers.windowFixed(DELETED_TOPICS_PER_TURN))
-                        .forEach(some -> deleteOffsetsOf(tenant, some)));
+                        .forEach(some -> deleteOffsetsOf(tenant, some, all)));
     }
 
-    private void deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
-        var deletions = shards.stream()
-                .map(shard -> shard.hosted)
-                .filter(Objects::nonNull)
-                .map(hosted -> hosted.deleteOffsetsOf(tenant, topics));
+    private void deleteOffsetsOf(String tenant, List<DeletedTopic> topics, List<HostedShard> left) {
+        if (left.isEmpty()) {
+            removals.end(tenant, topics.size());
+            return;
+        }
+        int step = Math.min(left.size(), SHARDS_PER_DELETION_STEP);
+        var deletions = left.stream().limit(step).map(hosted -> hosted.deleteOffsetsOf(tenant, topics));
         CompletableFuture.allOf(deletions.toArray(CompletableFuture[]::new))
-                .whenComplete((_, _) -> removals.end(tenant, topics.size()));
+                .whenComplete((_, _) -> deleteOffsetsOf(tenant, topics, left.subList(step, left.size())));
     }
 
     /**
@@ -123,20 +161,11 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     BooleanSupplier watchHoldingsOf(String tenant) {
         long removed = removals.ended(tenant);
         long unloaded = unloadings.get();
-        boolean inherits = holdsDeleted(tenant);
-        return () -> !inherits
+        // In this order, since an eviction counts as a removal before its shard ceases to hold the tenant.
+        return () -> hosted().noneMatch(shard -> shard.tenants.holdsDeleted(tenant))
                 && removals.noneSince(tenant, removed)
-                && shards.stream().noneMatch(Shard::isLeaving)
+                && shards.values().stream().noneMatch(Shard::isLeaving)
                 && unloadings.get() == unloaded;
-    }
-
-    private boolean holdsDeleted(String tenant) {
-        for (Shard shard : shards) {
-            if (shard.hosted instanceof HostedShard hosted && hosted.tenants.holdsDeleted(tenant)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void runAfter(Duration delay, Runnable task) {
@@ -172,24 +201,45 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         return nodes.size();
     }
 
-    /** Null unless the shard is loaded here. Any thread. */
+    /** Null unless the shard is loaded here, or is led here and has nothing to load. Any thread. */
     @Nullable
-    HostedShard serving(int shard) {
-        HostedShard hosted = shards.get(shard).hosted;
-        return hosted != null && hosted.isActive() ? hosted : null;
+    HostedShard serving(int index) {
+        Shard shard = shards.get(index) instanceof Shard used ? used : openUnused(index);
+        return shard != null && shard.hosted instanceof HostedShard hosted && hosted.isActive() ? hosted : null;
+    }
+
+    /** One leadership of a group journal, and those of its shards that may hold groups. */
+    record ServedJournal(LedJournal leadership, List<HostedShard> shards) {}
+
+    /** Null unless all the journal's shards are served here. Any thread. */
+    @Nullable
+    ServedJournal servingAllOf(int journal) {
+        LedJournal leadership = followed.get(journal);
+        List<HostedShard> used = new ArrayList<>();
+        for (int index : layout.shardsIn(journal)) {
+            if (shards.get(index) instanceof Shard shard) {
+                if (!(serving(index) instanceof HostedShard hosted)
+                        || !(shard.tenure instanceof Tenure tenure)
+                        || tenure.journal != leadership) {
+                    return null;
+                }
+                used.add(hosted);
+            }
+        }
+        return leadership == null ? null : new ServedJournal(leadership, used);
     }
 
     /** Whether the shard's loading keeps failing. Any thread. */
-    boolean isStuck(int shard) {
-        return shards.get(shard).tenure instanceof Tenure tenure && tenure.failedReads.get() >= FAILED_READS_WHEN_STUCK;
+    boolean isStuck(int index) {
+        return shards.get(index) instanceof Shard shard
+                && shard.tenure instanceof Tenure tenure
+                && tenure.failedReads.get() >= FAILED_READS_WHEN_STUCK;
     }
 
     @Override
     public void leadershipChanged(int journal) {
-        for (Shard shard : shards) {
-            if (topic.birthJournal(shard.index) == journal) {
-                housekeeping.execute(shard::followLeadership);
-            }
+        if (layout.journals().contains(journal)) {
+            housekeeping.execute(() -> followLeadership(journal));
         }
     }
 
@@ -223,8 +273,14 @@ public final class Shards implements Broker.Listener, AutoCloseable {
             this.index = index;
         }
 
-        void followLeadership() {
-            LedJournal journal = broker.led(topic.birthJournal(index));
+        /** For a shard that was empty when the leadership began. Its first request is served, not told to wait. */
+        void open(LedJournal journal) {
+            Tenure started = new Tenure(journal);
+            tenure = started;
+            host(started).startEmpty();
+        }
+
+        void follow(@Nullable LedJournal journal) {
             if (tenure != null && tenure.journal == journal) {
                 return;
             }
@@ -237,16 +293,19 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         }
 
         private void load(Tenure loader) {
-            if (tenure != loader) {
-                return;
+            if (tenure == loader) {
+                host(loader).start(feed);
             }
+        }
+
+        private ShardLoader host(Tenure loader) {
             int attempt = ++loader.attempts;
             Runnable onLogFailure = () -> housekeeping.execute(() -> loadAgain(loader, attempt, null));
             var log = new ShardLog(broker, loader.journal, topic, index, memory, housekeeping, inDoubt, onLogFailure);
-            var shard = new HostedShard(index, log, library, memory, catalog);
+            var shard = new HostedShard(index, log, library, memory, catalog, removals);
             hosted = shard;
-            new ShardLoader(shard, library, catalog, loader.unloadable, failure -> loadAgain(loader, attempt, failure))
-                    .start(feed);
+            return new ShardLoader(
+                    shard, library, catalog, loader.unloadable, failure -> loadAgain(loader, attempt, failure));
         }
 
         private void loadAgain(Tenure loader, int failedAttempt, @Nullable Throwable failedRead) {

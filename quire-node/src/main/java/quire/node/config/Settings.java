@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import quire.controller.placement.PoolLayout;
 import quire.input.HostPort;
 import quire.input.InputException;
 import quire.input.PropertiesFile;
@@ -112,6 +113,15 @@ public final class Settings {
             10_000,
             "How many journals the cluster has in all. Leave it at 0, which gives each node ten quiet and five hot ones as it"
                     + " joins. With any other number, new nodes copy replicas from old ones instead."));
+
+    public static final Setting<Integer> GROUP_JOURNALS = define(
+            Setting.integer(
+                    "group.journals.min",
+                    PoolLayout.GROUP_JOURNALS,
+                    1,
+                    1000,
+                    "The cluster's first group makes a group journal for each node, or this many if that is more. Only so many nodes can"
+                            + " ever coordinate groups, so raise it beforehand if the cluster will grow further. Unused if `journals` is set."));
 
     public static final Setting<Integer> REPLICATION_WIDTH = define(Setting.integer(
             "replication.width",
