@@ -14,7 +14,8 @@ acting: leaders step aside, and in-sync sets leave the node out.
 | A handoff that only a follower could get; old pieces lost on the way | Deleted, with their two messages. Large probes show the same |
 | A search too slow | Deleted. The trial read shows it |
 | The last two steps of `SlowNodeDetector`, and the emptying of a slow node's journals | Deleted. A node outside the in-sync sets holds nobody up, so no quiet tenant need move |
-| The leader's own lag or full disk; an entry that can't be applied | Kept. They concern one journal, and must work when a third are demoted already |
+| The leader's own lag | Kept at first, and [deleted when overload set it off](../bugs/producers/overload-moves-a-leader.md) |
+| The leader's own full disk; an entry that can't be applied | Kept. They concern one journal, and must work when a third are demoted already |
 
 ## Options, and wrong guesses
 

@@ -13,7 +13,7 @@ import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 
-/** A leader's view of who should be in its in-sync set, and of whether it is itself the one at fault. */
+/** A leader's view of who should be in its in-sync set. Whether the leader itself is slow is for the controller to judge. */
 final class InSyncSetManager {
     /** Long enough for a collector's pause or a slow flush; short enough that clients' timeouts don't notice. */
     private static final int MAX_LAG_TICKS = Ticks.ofMillis(1200);
@@ -69,7 +69,9 @@ final class InSyncSetManager {
                     othersRound = Math.min(othersRound, other.round);
                 }
             }
-            progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
+            if (progress != own) {
+                progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
+            }
         }
 
         feeds.values().forEach(feed -> gate.observe(feed, set.awaited().contains(feed.progress.member)));
@@ -83,7 +85,7 @@ final class InSyncSetManager {
             return;
         }
         List<ReplicaProgress> agreed = running(set.row().inSync());
-        if (aloneHoldsUpCommits(agreed)) {
+        if (isAloneFull(agreed)) {
             request(new JournalRequest.Resign(set.row().id(), set.row().epoch(), JournalRow.NOBODY, true));
             return;
         }
@@ -103,7 +105,7 @@ final class InSyncSetManager {
     /** The usual case, in which the rest of a review would change nothing: the agreed set is all the replicas, and all are fit. */
     private boolean isInOrder(Topology topology) {
         int replicas = feeds.size() + 1;
-        if (set.hasOpenProposal() || set.awaited().size() != replicas || !set.isAgreed(own.member) || !isFit(own)) {
+        if (set.hasOpenProposal() || set.awaited().size() != replicas || !set.isAgreed(own.member) || own.isDiskFull()) {
             return false;
         }
         for (FollowerFeed feed : feeds.values()) {
@@ -123,9 +125,9 @@ final class InSyncSetManager {
         return follower.silentTicks > MAX_LAG_TICKS || follower.gapTicks > MAX_GAP_TICKS;
     }
 
-    /** It is dropped like any other member that alone holds up commits, and for that it must resign. */
-    private boolean aloneHoldsUpCommits(List<ReplicaProgress> agreed) {
-        return !isFit(own) && agreed.stream().filter(InSyncSetManager::isFit).count() >= JournalRow.MIN_COPIES;
+    /** It is dropped like any other member whose disk is full, and for that it must resign. */
+    private boolean isAloneFull(List<ReplicaProgress> agreed) {
+        return own.isDiskFull() && agreed.stream().filter(InSyncSetManager::isFit).count() >= JournalRow.MIN_COPIES;
     }
 
     /** A journal that can't commit without a follower takes it as soon as it has caught up. */

@@ -109,6 +109,23 @@ class FragileTenantsTest {
         assertThat(cluster.journals(QUIET)).anyMatch(row -> row.replicas().contains(5));
     }
 
+    @Test
+    void aNodeThatWasOnlyLateDoesNotTakeBackJournalsThatHaveSinceBeenPinned() {
+        var cluster = new ModelCluster(3, 600, 1);
+        cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
+        cluster.traffic.narrow.add(1);
+        cluster.run(120);
+        assertThat(cluster.journals(HOT)).noneMatch(row -> row.leader() == 1);
+        cluster.markFragile(_ -> true);
+        var leaders = leadersOf(cluster, 600, _ -> true);
+
+        cluster.traffic.narrow.clear();
+        cluster.run(1300);
+
+        assertThat(cluster.isRelieved(1)).isFalse();
+        assertThat(leadersOf(cluster, 600, _ -> true)).isEqualTo(leaders);
+    }
+
     /** Its own tenants may be all that makes it slow. */
     @ParameterizedTest
     @CsvSource({"true, false", "false, true"})

@@ -2,6 +2,7 @@ package quire.controller.health;
 
 import static quire.model.metadata.NodeCondition.BROKEN_LINKS;
 import static quire.model.metadata.NodeCondition.HEALTHY;
+import static quire.model.metadata.NodeCondition.STALLED_DISK;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ public final class HealthTable {
     private final LongSupplier nanos;
     private final Map<Integer, NodeChart> charts = new HashMap<>();
     private final StalledLinks stalls = new StalledLinks();
-    private Readings readings = new Readings();
+    private final Readings readings = new Readings();
     private long reviewedNanos;
 
     /** @param nanos elapsed time, since a controller that is itself slow gets few ticks */
@@ -57,7 +58,7 @@ public final class HealthTable {
             if (!node.isRunning() || !answersForItsLinks.test(node)) {
                 stalls.excuse(node.id());
             }
-            if (stalls.areFaultOf(node.id(), topology)) {
+            if (stallOf(node, topology) != HEALTHY) {
                 chartOf(node).noteStall();
             }
         }
@@ -78,15 +79,15 @@ public final class HealthTable {
                 chartOf(node).observe(signs, seconds);
             }
         }
-        readings = new Readings();
+        readings.beginSecond(topology);
     }
 
     /** The nodes whose rows no longer match this judgement, as they should be. */
     public List<NodeInfo> verdicts(Topology topology) {
         List<NodeInfo> judged = new ArrayList<>();
         for (NodeInfo node : topology.nodes().values()) {
-            NodeCondition verdict = stalls.areFaultOf(node.id(), topology)
-                    ? BROKEN_LINKS
+            NodeCondition stall = stallOf(node, topology);
+            NodeCondition verdict = stall != HEALTHY ? stall
                     : chartOf(node).verdict(node.condition());
             if (node.isRunning() && (verdict != HEALTHY || node.isDemoted())) {
                 judged.add(node.with(verdict));
@@ -94,15 +95,25 @@ public final class HealthTable {
         }
         judged.sort(Comparator.comparing(
                         (NodeInfo node) -> !node.isDemoted() || chartOf(node).isRecovering())
-                .thenComparing(node -> node.condition() != BROKEN_LINKS)
+                .thenComparing(node -> !node.condition().isStalled())
                 .thenComparing(node -> node.condition().isSlow())
                 .thenComparing(node -> topology.conditionOf(node.id()) == HEALTHY));
-        // The rest must carry what is shed, so only the worst third are demoted.
+        // The rest must carry what is shed, so only the worst third are demoted. But a disk that hangs carries nothing anyway.
         for (int rank = Math.max(1, topology.nodes().size() / 3); rank < judged.size(); rank++) {
-            judged.set(rank, judged.get(rank).with(HEALTHY));
+            if (!readings.hasStalledDisk(judged.get(rank).id(), topology)) {
+                judged.set(rank, judged.get(rank).with(HEALTHY));
+            }
         }
         judged.removeIf(node -> node.condition() == topology.conditionOf(node.id()));
         return judged;
+    }
+
+    /** A node that gets nothing done just now needs no further evidence. */
+    private NodeCondition stallOf(NodeInfo node, Topology topology) {
+        if (readings.hasStalledDisk(node.id(), topology)) {
+            return STALLED_DISK;
+        }
+        return stalls.areFaultOf(node.id(), topology) ? BROKEN_LINKS : HEALTHY;
     }
 
     private NodeChart chartOf(NodeInfo node) {

@@ -26,28 +26,54 @@ final class Readings {
     private static final double WRITE_MARGIN_MICROS = 15_000;
     private static final double READ_MARGIN_MICROS = 50_000;
     private static final double FLUSH_AGE_MARGIN_MICROS = 200_000;
+    private static final double STALL_MARGIN_MICROS = 1_500_000;
     private static final double WARMING_UP_MARGINS = 5;
 
     /** So that a node on the edge doesn't go back and forth. */
     private static final double DEMOTED_MARGINS = 0.5;
 
+    /** What remains each second of a long flush's weight. Overloaded disks take turns, so the last few seconds count too. */
+    private static final double FADING = 0.8;
+
     private final Map<NodePair, Echoes> echoes = new HashMap<>();
     private final Map<Integer, Delay> writes = new HashMap<>();
     private final Map<Integer, Long> flushAges = new HashMap<>();
+    private final Map<Integer, Double> longestFlushes = new HashMap<>();
     private final Map<Integer, Vitals> latest = new HashMap<>();
 
     void add(int node, Vitals vitals) {
         vitals.echoes().forEach(some -> echoes.merge(NodePair.between(node, some.peer()), some, Echoes::plus));
         vitals.writes().forEach(delay -> writes.merge(delay.node(), delay, Delay::plus));
         flushAges.merge(node, vitals.flushAgeMicros(), Math::max);
+        longestFlushes.merge(node, (double) vitals.flushAgeMicros(), Math::max);
         latest.put(node, vitals);
+    }
+
+    void beginSecond(Topology topology) {
+        latest.keySet().retainAll(flushAges.keySet());
+        echoes.clear();
+        writes.clear();
+        flushAges.clear();
+        longestFlushes.keySet().retainAll(topology.nodes().keySet());
+        longestFlushes.replaceAll((_, micros) -> FADING * micros);
+    }
+
+    /** Against the median, so that disks which hang together don't hide each other. */
+    boolean hasStalledDisk(int id, Topology topology) {
+        return latest.get(id) instanceof Vitals own
+                && own.flushAgeMicros() > STALL_MARGIN_MICROS
+                && own.flushAgeMicros() - STALL_MARGIN_MICROS > FAR_WORSE * quantile(othersFlushes(id, topology), 0.5);
+    }
+
+    private DoubleStream othersFlushes(int id, Topology topology) {
+        return others(longestFlushes, id, topology).mapToDouble(micros -> micros);
     }
 
     /** From -1, clearly well, to 1, clearly ill, for each condition of which this second says anything. */
     Map<NodeCondition, Double> signsOf(NodeInfo node, Topology topology) {
         Map<NodeCondition, Double> signs = new EnumMap<>(NodeCondition.class);
         int id = node.id();
-        if (!(latest.get(id) instanceof Vitals own)) {
+        if (!flushAges.containsKey(id) || !(latest.get(id) instanceof Vitals own)) {
             return signs;
         }
         var scale = new Scale(
@@ -76,7 +102,7 @@ final class Readings {
         // Against the worst, since most disks may be idle. No flush under way is no sign of health.
         double stuckFlush = scale.sign(
                 flushAges.getOrDefault(id, 0L),
-                others(flushAges, id, topology).reduce(0L, Math::max),
+                quantile(othersFlushes(id, topology), 1),
                 FLUSH_AGE_MARGIN_MICROS);
         if (stuckFlush > 0) {
             signs.merge(SLOW_WRITES, stuckFlush, Math::max);
@@ -125,7 +151,11 @@ final class Readings {
 
     /** What all but the worst third are within, so that trouble which more share shows in none. 0 of none. */
     private static double usual(DoubleStream values) {
+        return quantile(values, 2 / 3.0);
+    }
+
+    private static double quantile(DoubleStream values, double part) {
         double[] sorted = values.sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[2 * sorted.length / 3];
+        return sorted.length == 0 ? 0 : sorted[Math.min(sorted.length - 1, (int) (part * sorted.length))];
     }
 }

@@ -58,6 +58,9 @@ public final class MovePolicy implements BalancingPolicy {
     /** Partitions of a node's share or more, each of which has been taken off a slow node. */
     private final Set<Long> oversized = new HashSet<>();
 
+    /** Nodes that have given up journals with no fault. Nothing justifies a change of leader that could harm a writer. */
+    private final Set<Integer> onlyLate = new HashSet<>();
+
     private final Map<Long, Long> keptUntil = new HashMap<>();
     private double meanJournalCost;
     private long handoffsAwaitedTick;
@@ -172,6 +175,13 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     private void choosePreferredLeaders(PendingCommit pending, boolean calm, boolean mayMovePinned) {
+        for (NodeInfo node : pending.nodes()) {
+            if (!node.mayLead()) {
+                onlyLate.remove(node.id());
+            } else if (mustNotLead(node.id(), JournalKind.HOT)) {
+                onlyLate.add(node.id());
+            }
+        }
         for (JournalKind kind : JournalKind.values()) {
             boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotLead(node.id(), kind));
             var leaders = new PreferredLeaderBalancer(
@@ -184,7 +194,7 @@ public final class MovePolicy implements BalancingPolicy {
             leaders.takeAll(row -> mustNotLead(row.preferredLeader(), kind) && !isPinned(row));
             // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
             if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
-                leaders.evenOut(mayMovePinned);
+                leaders.evenOut(node -> mayMovePinned && !onlyLate.contains(node));
             }
         }
     }

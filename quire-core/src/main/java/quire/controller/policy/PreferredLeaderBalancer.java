@@ -47,14 +47,14 @@ final class PreferredLeaderBalancer {
     }
 
     /** As after growth, a long absence or a slow spell. A journal that is pinned changes leader only if no other will do. */
-    void evenOut(boolean mayMovePinned) {
+    void evenOut(IntPredicate mayTakePinned) {
         int most = counts.values().intStream().max().orElse(0);
         List<Integer> takers = pending.topology().nodes().keySet().stream()
                 .filter(node -> ledBy(node) + 2 <= most && mayLead.test(node))
                 .sorted(Comparator.comparingInt(this::ledBy))
                 .toList();
         for (int node : takers) {
-            while (takeOne(node, false) || (mayMovePinned && takeOne(node, true))) {}
+            while (takeOne(node, false) || (mayTakePinned.test(node) && takeOne(node, true))) {}
         }
     }
 

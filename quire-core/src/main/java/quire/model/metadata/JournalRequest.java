@@ -16,7 +16,7 @@ public sealed interface JournalRequest {
      * The leader wants another member to lead.
      *
      * @param successor the one it prefers, or {@link JournalRow#NOBODY}
-     * @param unfit it is slow or full, so should leave the in-sync set too
+     * @param unfit it is demoted or full, so should leave the in-sync set too
      */
     record Resign(int journal, int epoch, int successor, boolean unfit) implements JournalRequest {}
 

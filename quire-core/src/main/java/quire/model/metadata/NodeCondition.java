@@ -15,7 +15,8 @@ public enum NodeCondition implements Coded {
     EXPIRED_CERTIFICATE(5, "has an expired certificate"),
     NO_FRONT_DOOR(6, "isn't reached by the front door"),
     STUCK_THREAD(7, "has a stuck thread"),
-    BROKEN_LINKS(8, "can't exchange data with other nodes");
+    BROKEN_LINKS(8, "can't exchange data with other nodes"),
+    STALLED_DISK(9, "has a disk that doesn't finish its flush");
 
     private final int code;
     private final String phrase;
@@ -45,6 +46,11 @@ public enum NodeCondition implements Coded {
 
     /** Whether the node also leaves the in-sync sets that keep two others. It is still sent their entries. */
     public boolean holdsUpCommits() {
-        return isSlowReplica() || this == BROKEN_LINKS;
+        return isSlowReplica() || isStalled();
+    }
+
+    /** Whether the node gets no write done at all. */
+    public boolean isStalled() {
+        return this == BROKEN_LINKS || this == STALLED_DISK;
     }
 }

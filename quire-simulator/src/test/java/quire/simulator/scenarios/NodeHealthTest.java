@@ -128,6 +128,17 @@ class NodeHealthTest {
     }
 
     @Test
+    void twoDisksAmongFiveThatHangTogetherAreBothDemoted() {
+        Skew.quiet(cluster, partitions);
+        List<SimulatedNode> hung = List.of(cluster.node(3), last);
+
+        hung.forEach(node -> node.slowDisk(ofSeconds(60)));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(hung).allMatch(node -> node.condition() == NodeCondition.STALLED_DISK && node.journalsLed() == 0);
+    }
+
+    @Test
     void eachRelapseDoublesTheTimeForWhichANodeMustDoWell() {
         List<Long> stays = new ArrayList<>();
         for (int spell = 0; spell < 3; spell++) {

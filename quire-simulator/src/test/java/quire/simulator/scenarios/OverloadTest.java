@@ -81,6 +81,21 @@ class OverloadTest {
         assertStoredOnceInOrder(20);
     }
 
+    /** Its disk is as good as theirs, but it has more to flush at once, so it alone holds up each commit for seconds. */
+    @Test
+    void aLeaderThatTrailsItsOverloadedFollowersKeepsItsJournal() {
+        slowDisks(ofMillis(1500));
+        partition.leader().slowDisk(ofSeconds(4));
+        int epoch = partition.row().epoch();
+        var producer = backlog(partition, 40, ofSeconds(60));
+
+        timeToDrain(producer);
+
+        assertThat(partition.row().epoch()).isEqualTo(epoch);
+        assertThat(producer.refusals()).isEmpty();
+        assertStoredOnceInOrder(40);
+    }
+
     @Test
     void aFlushOfSeveralSecondsOnTheLeaderAloneRepeatsNoMessage() {
         cluster.runUntil(partition::isServed, ofSeconds(10));
