@@ -25,6 +25,6 @@ Every path by which a running leader can change:
 | Return to the preferred leader | Only follows one of the others |
 | Growth; evening out replicas; spreading over zones | Never the leader's replica of a pinned journal |
 | A partition heats, cools or gets a new home | A pinned one keeps its node |
-| A full disk, an entry that can't be applied, a stop, an operator's order | Faults, or asked for |
+| A disk that is full or short of space, an entry that can't be applied, a stop, an operator's order | Faults, or asked for |
 
 **Cost.** A leader whose flushes take up to 1.5 s now slows its journals for the four seconds that `slow_writes` needs, and its pinned hot ones for as long as that lasts.

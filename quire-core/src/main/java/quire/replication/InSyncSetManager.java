@@ -105,7 +105,10 @@ final class InSyncSetManager {
     /** The usual case, in which the rest of a review would change nothing: the agreed set is all the replicas, and all are fit. */
     private boolean isInOrder(Topology topology) {
         int replicas = feeds.size() + 1;
-        if (set.hasOpenProposal() || set.awaited().size() != replicas || !set.isAgreed(own.member) || own.isDiskFull()) {
+        if (set.hasOpenProposal()
+                || set.awaited().size() != replicas
+                || !set.isAgreed(own.member)
+                || own.isDiskFull()) {
             return false;
         }
         for (FollowerFeed feed : feeds.values()) {
@@ -127,7 +130,8 @@ final class InSyncSetManager {
 
     /** It is dropped like any other member whose disk is full, and for that it must resign. */
     private boolean isAloneFull(List<ReplicaProgress> agreed) {
-        return own.isDiskFull() && agreed.stream().filter(InSyncSetManager::isFit).count() >= JournalRow.MIN_COPIES;
+        return own.isDiskFull()
+                && agreed.stream().filter(InSyncSetManager::isFit).count() >= JournalRow.MIN_COPIES;
     }
 
     /** A journal that can't commit without a follower takes it as soon as it has caught up. */

@@ -203,11 +203,13 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         return led.findTimestamp(partition.topic(), route, offset, timestamp).thenApply(answer -> {
             if (isAnswerable()) {
                 history().checkTimestamp(node, offset, timestamp, answer, end);
-                if (answer.filter(batch -> batch.baseOffset() < end && batch.maxTimestamp() > ceiling)
+                // A cleaning may meanwhile have packed later messages into one batch with earlier ones.
+                if (answer.filter(batch ->
+                                batch.baseOffset() + batch.recordCount() <= end && batch.maxTimestamp() > ceiling)
                         .isPresent()) {
                     throw world().violation(
-                                    "%s said that no timestamp of %s is above %d: %s",
-                                    node, partition, ceiling, answer);
+                                    "%s said that no timestamp of %s before offset %d is above %d: %s",
+                                    node, partition, end, ceiling, answer);
                 }
             }
             return answer;

@@ -87,8 +87,7 @@ public final class HealthTable {
         List<NodeInfo> judged = new ArrayList<>();
         for (NodeInfo node : topology.nodes().values()) {
             NodeCondition stall = stallOf(node, topology);
-            NodeCondition verdict = stall != HEALTHY ? stall
-                    : chartOf(node).verdict(node.condition());
+            NodeCondition verdict = stall != HEALTHY ? stall : chartOf(node).verdict(node.condition());
             if (node.isRunning() && (verdict != HEALTHY || node.isDemoted())) {
                 judged.add(node.with(verdict));
             }
@@ -98,7 +97,8 @@ public final class HealthTable {
                 .thenComparing(node -> !node.condition().isStalled())
                 .thenComparing(node -> node.condition().isSlow())
                 .thenComparing(node -> topology.conditionOf(node.id()) == HEALTHY));
-        // The rest must carry what is shed, so only the worst third are demoted. But a disk that hangs carries nothing anyway.
+        // The rest must carry what is shed, so only the worst third are demoted. But a disk that hangs carries nothing
+        // anyway.
         for (int rank = Math.max(1, topology.nodes().size() / 3); rank < judged.size(); rank++) {
             if (!readings.hasStalledDisk(judged.get(rank).id(), topology)) {
                 judged.set(rank, judged.get(rank).with(HEALTHY));

@@ -101,9 +101,7 @@ final class Readings {
         }
         // Against the worst, since most disks may be idle. No flush under way is no sign of health.
         double stuckFlush = scale.sign(
-                flushAges.getOrDefault(id, 0L),
-                quantile(othersFlushes(id, topology), 1),
-                FLUSH_AGE_MARGIN_MICROS);
+                flushAges.getOrDefault(id, 0L), quantile(othersFlushes(id, topology), 1), FLUSH_AGE_MARGIN_MICROS);
         if (stuckFlush > 0) {
             signs.merge(SLOW_WRITES, stuckFlush, Math::max);
         }
