@@ -97,7 +97,7 @@ final class Housekeeper {
         StoreSnapshot snapshot = latest;
         if (snapshot != current) {
             current = snapshot;
-            gauge.measure(snapshot.flushedAddress());
+            gauge.measure(snapshot.flushedAddress(), reclaimer.unpublishedBytes());
             gauge.adjustReserve();
             spares.tick(snapshot, gauge.bytesUntilLow(snapshot.flushedAddress()));
             if (spares.shedEarlierLives(snapshot) instanceof DataFile open) {

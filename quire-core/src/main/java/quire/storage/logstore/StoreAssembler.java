@@ -125,7 +125,7 @@ final class StoreAssembler {
                 new SegmentWriter(disk, cache, spares, config), files, tasks, counters, cache.endAddress());
         LogWriter log = log(flusher, random);
         var pair = new CheckpointFiles(disk, config, counters);
-        SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, pair::stateBytes, disk);
+        SpaceGauge gauge = new SpaceGauge(config, files, retired, this::otherBytes, pair::stateBytes, disk);
         // The background thread has a generator of its own, since they need not be safe to share.
         Reclaimer reclaimer = reclaimer(log, gauge, new SplittableRandom(random.nextLong()));
         TopicEraser eraser = new TopicEraser(
@@ -143,7 +143,7 @@ final class StoreAssembler {
         var withholding = new DeferredRecovery(recovery.unreadable(), tasks);
         withholding.openNowOrLater(() -> {
             secure(checkpointer);
-            gauge.measure(recovery.freshAddress());
+            gauge.measure(recovery.freshAddress(), 0);
         });
         long recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
         LOG.info(
@@ -260,8 +260,7 @@ final class StoreAssembler {
     private long otherBytes() {
         return index.runs().stream().mapToLong(IndexRun::length).sum()
                 + contents.bytes()
-                + spares.bytes()
-                + retired.bytesOnDisk();
+                + spares.bytes();
     }
 
     private StoreStats stats(SpaceGauge gauge, long recoveryMillis) {

@@ -172,6 +172,11 @@ public final class Reclaimer {
                 || settled.values().stream().anyMatch(usage -> usage.isDeleted != null && usage.file.isDamaged());
     }
 
+    /** What the rewrite that is under way has written. */
+    public long unpublishedBytes() {
+        return rewrite == null ? 0 : rewrite.writtenBytes();
+    }
+
     public boolean isRewriting() {
         return rewrite != null;
     }

@@ -61,6 +61,10 @@ public final class RewriteOutput {
         counters.rewrittenBytes.add(record.length());
     }
 
+    long bytes() {
+        return begun.stream().mapToLong(DataFile::length).sum();
+    }
+
     void sync() throws IOException {
         if (output != null) {
             output.sync();

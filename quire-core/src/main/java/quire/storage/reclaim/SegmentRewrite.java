@@ -77,6 +77,10 @@ public final class SegmentRewrite {
         this.survivors = new MergedCursor(tables);
     }
 
+    long writtenBytes() {
+        return output.bytes();
+    }
+
     List<FileUsage> inputs() {
         return inputs;
     }

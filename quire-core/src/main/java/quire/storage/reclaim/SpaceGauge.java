@@ -1,4 +1,5 @@
 package quire.storage.reclaim;
+import quire.storage.log.RetiredFiles;
 
 import java.io.IOException;
 import java.util.function.LongSupplier;
@@ -22,6 +23,7 @@ public final class SpaceGauge {
 
     private final StoreConfig config;
     private final DataFiles files;
+    private final RetiredFiles retired;
     private final LongSupplier otherBytes;
     private final LongSupplier stateBytes;
     private final ReservedSpaceDisk reserve;
@@ -32,18 +34,20 @@ public final class SpaceGauge {
     private boolean hasAdjusted;
 
     /**
-     * @param otherBytes what the store takes besides its data files and the reserve
+     * @param otherBytes what the store takes besides its data files, the retired ones and the reserve
      * @param stateBytes the size of the last whole checkpoint
      */
     public SpaceGauge(
             StoreConfig config,
             DataFiles files,
+            RetiredFiles retired,
             LongSupplier otherBytes,
             LongSupplier stateBytes,
             ReservedSpaceDisk reserve) {
         this.stateBytes = stateBytes;
         this.config = config;
         this.files = files;
+        this.retired = retired;
         this.otherBytes = otherBytes;
         this.reserve = reserve;
     }
@@ -78,10 +82,13 @@ public final class SpaceGauge {
         return freeBytes() + (long) reserve.sparePieces() * config.reservePieceBytes();
     }
 
-    /** @param logAddress where the log was flushed to a moment ago */
-    public void measure(long logAddress) throws IOException {
-
-        long used = files.bytes() + otherBytes.getAsLong() + (long) reserve.pieces() * config.reservePieceBytes();
+    /**
+     * @param logAddress where the log was flushed to a moment ago
+     * @param rewrittenBytes what a rewrite that is under way has copied so far
+     */
+    public void measure(long logAddress, long rewrittenBytes) throws IOException {
+        long passingBytes = rewrittenBytes + retired.bytesOnDisk();
+        long used = files.bytes() + passingBytes + otherBytes.getAsLong() + (long) reserve.pieces() * config.reservePieceBytes();
         long balance = Math.min(reserve.freeBytes(), config.maxBytes() - used);
         long free = Math.max(0, balance);
         long capacity = used + free;
@@ -101,12 +108,14 @@ public final class SpaceGauge {
         boolean isFull = reserve.takeDrawnOn()
                 || wasFull && free >= fullBelow && reserve.pieces() < ReservedSpaceDisk.MIN_PIECES;
         hasRoomToSpare = free >= fullBelow;
+        // The margin is there for housekeeping. What that is about to give back must not turn tenants away as well.
+        long freeSoon = free + Math.min(passingBytes, margin * 3 / 4);
         reading = new Reading(
                 used,
                 free,
                 logAddress + free - lowBelow,
-                logAddress + free - scarceBelow,
-                isFull ? 0 : logAddress + free - fullBelow,
+                logAddress + freeSoon - scarceBelow,
+                isFull ? 0 : logAddress + (wasFull ? free : freeSoon) - fullBelow,
                 logAddress + groupBytes);
     }
 

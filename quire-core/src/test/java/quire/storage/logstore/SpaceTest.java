@@ -199,6 +199,24 @@ class SpaceTest {
     }
 
     @Test
+    void copiesThatAreMadeToFreeSpaceDoNotMakeTheDiskFull() throws IOException {
+        workload.disk().setCapacity(1 << 20);
+        for (int i = 0; workload.store().headroom() > CONFIG.segmentBytes() / 2; i++) {
+            journal.produce(i % 5 == 0 ? 0 : 1, 440);
+            workload.running().runFor(100);
+        }
+        workload.settle();
+        journal.expire(0, 0);
+
+        for (int step = 0; step < 3000; step++) {
+            workload.running().tick();
+            workload.running().step();
+            assertThat(workload.store().space()).isNotEqualTo(Space.FULL);
+        }
+        assertThat(workload.store().stats().rewrittenBytes()).isGreaterThan(CONFIG.segmentBytes());
+    }
+
+    @Test
     void aCapActsLikeASmallDisk() throws IOException {
         Workload capped = new Workload(5, CONFIG.withMaxBytes(400_000));
         while (capped.store().space() != Space.FULL) {
