@@ -15,8 +15,10 @@ final class LightReaders {
     /** Several ticks' worth, or one read that met a pause of the process would hold up the next for as many ticks. */
     private static final long LIGHT_NANOS = 4 * NANOS_PER_TICK;
 
-    private static final long NANOS_PER_BATCH = 300_000;
-    private static final long NANOS_PER_BYTE = 4;
+    /** With {@link #LIGHT_NANOS}, these leave a tenant light at 100 fetches of 32 KiB a second. */
+    private static final long NANOS_PER_BATCH = 120_000;
+
+    private static final long NANOS_PER_BYTE = 2;
     private static final long FORGOTTEN_NANOS = 100_000;
 
     /** In a larger crowd each is light, and together they are what the pace must hold back. */

@@ -258,9 +258,7 @@ final class StoreAssembler {
     }
 
     private long otherBytes() {
-        return index.runs().stream().mapToLong(IndexRun::length).sum()
-                + contents.bytes()
-                + spares.bytes();
+        return index.runs().stream().mapToLong(IndexRun::length).sum() + contents.bytes() + spares.bytes();
     }
 
     private StoreStats stats(SpaceGauge gauge, long recoveryMillis) {

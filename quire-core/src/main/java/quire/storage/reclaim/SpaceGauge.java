@@ -1,5 +1,4 @@
 package quire.storage.reclaim;
-import quire.storage.log.RetiredFiles;
 
 import java.io.IOException;
 import java.util.function.LongSupplier;
@@ -8,6 +7,7 @@ import quire.storage.Store.Space;
 import quire.storage.StoreConfig;
 import quire.storage.disk.ReservedSpaceDisk;
 import quire.storage.log.DataFiles;
+import quire.storage.log.RetiredFiles;
 
 /**
  * Says how full the disk is, and keeps the {@link ReservedSpaceDisk} topped up. The background thread measures; between
@@ -88,7 +88,10 @@ public final class SpaceGauge {
      */
     public void measure(long logAddress, long rewrittenBytes) throws IOException {
         long passingBytes = rewrittenBytes + retired.bytesOnDisk();
-        long used = files.bytes() + passingBytes + otherBytes.getAsLong() + (long) reserve.pieces() * config.reservePieceBytes();
+        long used = files.bytes()
+                + passingBytes
+                + otherBytes.getAsLong()
+                + (long) reserve.pieces() * config.reservePieceBytes();
         long balance = Math.min(reserve.freeBytes(), config.maxBytes() - used);
         long free = Math.max(0, balance);
         long capacity = used + free;

@@ -214,6 +214,22 @@ class BacklogReadsTest {
         }
     }
 
+    @Test
+    void aHundredSmallFetchesASecondStayLightHoweverLongTheyGoOn() {
+        for (int fetch = 0; fetch < 500; fetch++) {
+            if (fetch % 10 == 0) {
+                reads.acknowledged(50 * MILLI);
+                reads.tick();
+            }
+            reads.fetch("acme", MIB, new BacklogReads.Consumer(7, 10L * fetch, () -> 1000), () -> {
+                now += 10 * MILLI;
+                return List.of(new CommittedBatch(7, 0, 0, new BatchBytes(new byte[32 << 10])));
+            });
+            assertThat(readers).as("fetch %d", fetch).hasSize(1);
+            readers.remove().run();
+        }
+    }
+
     private void earnCreditAt(long offset) {
         reads.hasEarned(new BacklogReads.Consumer(0, offset, () -> 0));
     }
