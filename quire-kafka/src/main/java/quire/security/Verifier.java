@@ -68,8 +68,8 @@ public final class Verifier {
     /** Stands in for a login that doesn't exist. It shows the same salt each time, as a real one would. */
     static Verifier decoy(byte[] secret, String loginName) {
         byte[] seed = Scram.SHA_256.hmac(secret, loginName);
-        // Tenants make labelled logins with Kafka's client, whose salts look different. So do half of these.
-        return loginName.contains(".") && seed[SALT_BYTES] < 0
+        // Kafka's client makes salts that look different. Tenants make labelled logins with it, and change some others.
+        return seed[SALT_BYTES] % (loginName.contains(".") ? 2 : 8) == 0
                 ? NONE.paddedWithDecoys(secret, loginName)
                 : forBoth(scram -> Credential.decoy(scram, Arrays.copyOf(seed, SALT_BYTES)));
     }

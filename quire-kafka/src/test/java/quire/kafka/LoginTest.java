@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,8 +67,17 @@ class LoginTest {
     void anUnknownLoginShowsASteadySaltOfItsOwnJustAsARealOneDoes() {
         assertThat(challenge("ghost"))
                 .isEqualTo(challenge("ghost"))
-                .isNotEqualTo(challenge("spectre"))
-                .hasSameSizeAs(challenge("acme"));
+                .isNotEqualTo(challenge("spectre"));
+    }
+
+    @Test
+    void madeUpSaltsLookLikeOursOrNowAndThenLikeThoseOfKafkasClient() {
+        int ours = challenge("acme").length();
+        List<Integer> lengths = IntStream.range(0, 200)
+                .mapToObj(i -> challenge("ghost" + i).length())
+                .toList();
+
+        assertThat(lengths).filteredOn(length -> length == ours).hasSizeBetween(140, 199);
     }
 
     private String challenge(String login) {

@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static quire.kafka.Requests.outcome;
@@ -73,6 +74,16 @@ class OddRequestsTest {
         assertThat(client.call(request, DeleteTopicsResponseData.class).responses())
                 .extracting(result -> result.name(), result -> result.topicId())
                 .containsExactly(tuple(ORDERS, TopicIds.of(topic)));
+    }
+
+    @Test
+    void aNewTopicsIdDoesNotShowHowManyCameBeforeIt() {
+        long salt = TopicIds.newSalt();
+        Topic early = new Topic(ORDERS, 1, salt, 0, new int[1], Map.of());
+        Topic late = new Topic(ORDERS, 1000, salt, 0, new int[1], Map.of());
+
+        assertThat(TopicIds.of(late)).isEqualTo(TopicIds.of(early));
+        assertThat(TopicIds.of(late).toString()).doesNotStartWith("-");
     }
 
     @Test

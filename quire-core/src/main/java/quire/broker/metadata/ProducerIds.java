@@ -22,6 +22,9 @@ public final class ProducerIds {
     private static final int TIMEOUT_MILLIS = 2000;
     private static final int FRESH_TICKS = 60 * Ticks.PER_SECOND;
 
+    /** Ids pass whether or not they are taken, so that two of a tenant's don't show how many others got in between. */
+    private static final int IDS_PER_TICK = 100;
+
     private record Want(@Nullable String tenant, CompletableFuture<OptionalLong> result) {}
 
     private final AdminCalls admin;
@@ -32,6 +35,7 @@ public final class ProducerIds {
     private Restoration restoration = Restoration.NONE;
     private boolean reserving;
     private int blockSize = IDS_PER_BLOCK;
+    private long first;
     private long next;
     private long limit;
     private long ageTicks;
@@ -62,7 +66,7 @@ public final class ProducerIds {
         // However fast clients ask, the controller is asked only about once a second.
         boolean ranOutSoon = limit > 0 && limit - next <= IDS_PER_BLOCK / 4 && ageTicks < Ticks.PER_SECOND;
         blockSize = ranOutSoon ? Math.min(4 * blockSize, MOST_IDS_PER_BLOCK) : IDS_PER_BLOCK;
-        int count = blockSize + wanting.size();
+        int count = FRESH_TICKS * IDS_PER_TICK + blockSize + wanting.size();
         int spareCount = spares.isLow() ? SpareProducerIds.COUNT : 0;
         admin.reserveProducerIds(spareCount + count, TIMEOUT_MILLIS, results -> {
             reserving = false;
@@ -71,7 +75,8 @@ public final class ProducerIds {
                     spares.refill(results.getFirst().value());
                 }
                 spares.endOutage();
-                next = results.getFirst().value() + spareCount;
+                first = results.getFirst().value() + spareCount;
+                next = first;
                 limit = next + count;
                 ageTicks = 0;
                 handOut();
@@ -98,6 +103,9 @@ public final class ProducerIds {
 
     public void tick() {
         ageTicks++;
+        // Without a controller they all pass, since only the spares are shared fairly.
+        long passed = hearsController.getAsBoolean() ? Math.min(ageTicks, FRESH_TICKS) : FRESH_TICKS;
+        next = Math.clamp(first + passed * IDS_PER_TICK, next, limit);
     }
 
     private boolean isDated() {

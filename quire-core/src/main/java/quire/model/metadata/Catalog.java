@@ -34,6 +34,7 @@ public final class Catalog {
     private final NavigableSet<Owned> byTenant =
             new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
+    private final Map<UUID, Topic> byId = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
@@ -104,8 +105,7 @@ public final class Catalog {
     }
 
     public @Nullable Topic topic(UUID id) {
-        Topic topic = byNumber.get(id.getLeastSignificantBits());
-        return topic != null && topic.id().equals(id) ? topic : null;
+        return byId.get(id);
     }
 
     /** To pair a route with its journal's epoch on another thread, use {@link ClusterState#routing} instead. */
@@ -224,6 +224,7 @@ public final class Catalog {
         revision++;
         Topic before = byNumber.put(topic.number(), topic);
         topic.addedNumbers().forEach(added -> byAddedNumber.put(added, topic));
+        byId.put(topic.id(), topic);
         byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
         skipNumbersBelow(topic.number() + 1);
@@ -243,6 +244,7 @@ public final class Catalog {
         if (topic != null) {
             revision++;
             topic.addedNumbers().forEach(byAddedNumber::remove);
+            byId.remove(topic.id(), topic);
             byName.remove(topic.name(), topic);
             byTenant.remove(new Owned(topic.tenant(), number));
             countPartitions(topic, 0, -1);

@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -36,6 +37,7 @@ public final class Topic {
     private final String tenant;
     private final long number;
     private final long salt;
+    private final UUID id;
     private final long firstNewProducerId;
     private final int[] journals;
 
@@ -51,7 +53,8 @@ public final class Topic {
 
     /**
      * @param number rises from topic to topic and is never reused, so neither are partition ids
-     * @param salt the random half of the topic's Kafka id
+     * @param salt the random half of the topic's Kafka id. Unless it is negative, the other half is the number, as in topics
+     *     from controller format 3 or earlier.
      * @param firstNewProducerId see {@link #firstNewProducerId()}
      * @param journals each partition's journal
      * @param settings only those that were set explicitly
@@ -80,6 +83,7 @@ public final class Topic {
         this.tenant = name.equals(GROUPS) ? GROUPS : tenantOf(name);
         this.number = number;
         this.salt = salt;
+        this.id = new UUID(salt, salt < 0 ? HashCommon.murmurHash3(salt + name.hashCode()) : number);
         this.firstNewProducerId = firstNewProducerId;
         this.journals = journals;
         this.additions = additions;
@@ -120,7 +124,7 @@ public final class Topic {
     }
 
     public UUID id() {
-        return new UUID(salt, number);
+        return id;
     }
 
     /**

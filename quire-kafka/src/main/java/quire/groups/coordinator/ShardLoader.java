@@ -1,5 +1,6 @@
 package quire.groups.coordinator;
 
+import quire.kafka.cluster.TopicIds;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -75,11 +76,14 @@ final class ShardLoader {
                 && !(RecordKeys.isOffset(key) && isOfDeletedTopic(key, value));
     }
 
-    /** An offset that can't be read is kept, so that its replay fails and defers only its own group. */
+    /**
+     * The catalog is no older than any earlier coordinator's. An offset that can't be read is kept, so that its replay fails and
+     * defers only its own group.
+     */
     private boolean isOfDeletedTopic(byte[] key, byte[] value) {
         try {
             return RecordFormat.read(key, value).value().message() instanceof OffsetCommitValue offset
-                    && catalog.isDeleted(offset.topicId().getLeastSignificantBits());
+                    && TopicIds.find(catalog, null, offset.topicId()) == null;
         } catch (RuntimeException _) {
             return false;
         }

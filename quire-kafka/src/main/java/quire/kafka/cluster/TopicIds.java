@@ -33,8 +33,11 @@ public final class TopicIds {
         return name == null ? null : catalog.topic(name);
     }
 
-    /** The random half of a new topic's id. Positive, or the id's text could start with a dash, like a tool's option. */
+    /**
+     * The random half of a new topic's id. It is negative, so that the id doesn't show how many topics other tenants have made.
+     * With a higher one, the id's text could start with a dash, like a tool's option.
+     */
     public static long newSalt() {
-        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        return ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, Long.MIN_VALUE / 2);
     }
 }
