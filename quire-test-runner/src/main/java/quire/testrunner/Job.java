@@ -11,6 +11,10 @@ sealed interface Job {
 
     double expectedSeconds();
 
+    default boolean is(TestModule.Kind kind) {
+        return this instanceof Tests tests && tests.module().kind() == kind;
+    }
+
     /** Error Prone, NullAway and the format check, in a Maven build of their own. */
     record Analysis(String name, int cores, double expectedSeconds) implements Job {
         Analysis() {

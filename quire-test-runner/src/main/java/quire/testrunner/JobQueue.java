@@ -45,6 +45,14 @@ final class JobQueue {
                 .max(Comparator.comparingDouble(Job::expectedSeconds));
     }
 
+    /** A job that no delay can fail, to use the time that clusters leave idle. Only while more of those are to come. */
+    Optional<Job> nextForIdleTime() {
+        return waiting.stream()
+                .filter(job -> job.is(TestModule.Kind.COMPUTATION) && job.cores() == 1)
+                .findFirst()
+                .filter(_ -> waiting.stream().anyMatch(job -> job.is(TestModule.Kind.CLUSTERS)));
+    }
+
     void remove(Job job) {
         waiting.remove(job);
     }

@@ -40,6 +40,7 @@ final class JobStarter {
         this.machine = machine;
     }
 
+    /** @param cores none, for a job that is to run in other jobs' idle time */
     RunningJob start(Job job, List<Integer> cores) throws IOException {
         String stem = "%03d-%s".formatted(++started, job.name().split(" ", 2)[0].replaceAll("\\W+", "-"));
         var files = new RunningJob.JobFiles(
@@ -49,10 +50,10 @@ final class JobStarter {
                         job instanceof Job.Tests tests && tests.needs().realDisk()));
         ProcessBuilder builder = switch (job) {
             case Job.Analysis _ -> analysis();
-            case Job.Tests tests -> tests(tests, cores.size(), files);
+            case Job.Tests tests -> tests(tests, Math.max(1, cores.size()), files);
         };
         builder.command(machine.pinned(cores, builder.command()));
-        long slowSeconds = (long) (LIMIT_FACTOR * job.expectedSeconds() * job.cores() / cores.size());
+        long slowSeconds = (long) (LIMIT_FACTOR * job.expectedSeconds() * job.cores() / Math.max(1, cores.size()));
         return new RunningJob(job, cores, builder, files, BASE_LIMIT.plusSeconds(slowSeconds));
     }
 
@@ -68,6 +69,7 @@ final class JobStarter {
         List<String> flags = disguised ? AS_ON_A_LARGE_MACHINE : List.of();
 
         List<String> command = new ArrayList<>(job.module().java());
+        command.add("-XX:ActiveProcessorCount=" + cores);
         command.addAll(flags);
         command.addAll(cores == 1 ? LESS_INLINING : List.of());
         // A quarter of the memory each, which is the default, adds up to too much.

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** The means that this machine and user have to keep jobs apart. Jobs run without those that are missing. */
 final class Machine {
     private static final List<String> DIE_WITH_PARENT = List.of("setpriv", "--pdeathsig", "KILL");
+    private static final List<String> LOWEST_PRIORITY = List.of("chrt", "--idle", "0");
     /** The shell stays as the namespace's first process, to reap the nodes that tests leave to run on their own. */
     private static final List<String> NAMESPACES = Stream.concat(
                     Stream.of("unshare --net --mount --pid --fork --kill-child --mount-proc bash -c".split(" ")),
@@ -24,6 +25,7 @@ final class Machine {
     private static final long MEMORY_BYTES_PER_CORE = 1L << 30;
 
     private final boolean canPin = succeeds(List.of("taskset", "--version"));
+    private final boolean canYield = succeeds(concat(LOWEST_PRIORITY, List.of("true")));
     private final boolean canTie = succeeds(concat(DIE_WITH_PARENT, List.of("true")));
     private final boolean hasNamespaces = succeeds(concat(NAMESPACES, List.of("true")));
     private final boolean hasMemoryFiles;
@@ -32,11 +34,19 @@ final class Machine {
         hasMemoryFiles = canUseMemory(cores);
     }
 
-    /** Wraps a command, so that it keeps to these cores and ends when the thread that starts it does. */
+    boolean canUseIdleTime() {
+        return canYield;
+    }
+
+    /** Wraps a command, so that it keeps to these cores, or with none to idle time, and ends when the thread that starts it does. */
     List<String> pinned(List<Integer> cores, List<String> command) {
         String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
         List<String> wrapper = new ArrayList<>(canTie ? DIE_WITH_PARENT : List.of());
-        wrapper.addAll(canPin ? List.of("taskset", "-c", list) : List.of());
+        if (cores.isEmpty()) {
+            wrapper.addAll(LOWEST_PRIORITY);
+        } else if (canPin) {
+            wrapper.addAll(List.of("taskset", "-c", list));
+        }
         return concat(wrapper, command);
     }
 

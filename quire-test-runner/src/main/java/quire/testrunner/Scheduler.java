@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Runs every job once, each on cores that no other job is using. */
+/** Runs every job once, on cores that no other job is using, or in the time that those leave idle. */
 final class Scheduler {
     /** It polls, since nothing tells it when another run frees a core. */
     private static final Duration POLL = Duration.ofMillis(100);
@@ -14,9 +14,11 @@ final class Scheduler {
     private final Cores cores;
     private final JobStarter starter;
     private final Report report;
+    private final int jobsInIdleTime;
     private final List<RunningJob> running = new CopyOnWriteArrayList<>();
 
-    Scheduler(Cores cores, JobStarter starter, Report report) {
+    Scheduler(Cores cores, JobStarter starter, Report report, int jobsInIdleTime) {
+ this.jobsInIdleTime = jobsInIdleTime;
         this.cores = cores;
         this.starter = starter;
         this.report = report;
@@ -27,6 +29,7 @@ final class Scheduler {
         var queue = new JobQueue(jobs, cores.count());
         while (!queue.isEmpty() || !running.isEmpty()) {
             startWhatFits(queue);
+            useIdleTime(queue);
             collectEnded();
             // Cores that have just been freed stay free meanwhile, which gives another run its turn.
             Thread.sleep(POLL);
@@ -36,7 +39,7 @@ final class Scheduler {
     private void startWhatFits(JobQueue queue) throws IOException {
         while (true) {
             Optional<Job> next =
-                    queue.next(running.stream().map(each -> each.job).toList());
+                    queue.next(running.stream().filter(each -> !each.cores.isEmpty()).map(each -> each.job).toList());
             List<Integer> borrowed = next.isEmpty() ? List.of() : cores.borrow(queue.width(next.get()));
             if (borrowed.isEmpty()) {
                 if (running.isEmpty()) {
@@ -46,6 +49,14 @@ final class Scheduler {
             }
             queue.remove(next.get());
             running.add(starter.start(next.get(), borrowed));
+        }
+    }
+
+    private void useIdleTime(JobQueue queue) throws IOException {
+        if (running.stream().filter(each -> each.cores.isEmpty()).count() < jobsInIdleTime
+                && queue.nextForIdleTime().orElse(null) instanceof Job job) {
+            queue.remove(job);
+            running.add(starter.start(job, List.of()));
         }
     }
 

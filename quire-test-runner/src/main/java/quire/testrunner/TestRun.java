@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 /** One run of {@code bin/test}, which has checked the options and compiled everything, and describes the arguments. */
 final class TestRun {
     private static final int EXIT_USAGE = 2;
+    private static final int CORES_FOR_EACH_IDLE_ONE = 8;
 
     private final Path root = Path.of("").toAbsolutePath();
     private final Path output = root.resolve("target/test-run");
@@ -48,7 +49,7 @@ final class TestRun {
                 return EXIT_USAGE;
             }
         }
-        if (jobs.stream().anyMatch(TestRun::runsNodes) && !buildDistribution()) {
+        if (jobs.stream().anyMatch(job -> job.is(TestModule.Kind.CLUSTERS)) && !buildDistribution()) {
             return 1;
         }
 
@@ -56,8 +57,10 @@ final class TestRun {
         System.out.printf(
                 "Running %d jobs on %d cores: %s. Logs are in %s%n", jobs.size(), cores.count(), machine, output);
         var report = new Report(System.out, jobs.size());
-        new Scheduler(cores, new JobStarter(root, Files.createDirectories(output), cores.count(), machine), report)
-                .run(jobs);
+        var starter = new JobStarter(root, Files.createDirectories(output), cores.count(), machine);
+        // Such a job's duration says little.
+        int jobsInIdleTime = record || !machine.canUseIdleTime() ? 0 : cores.count() / CORES_FOR_EACH_IDLE_ONE;
+        new Scheduler(cores, starter, report, jobsInIdleTime).run(jobs);
 
         Durations updated = durations.updatedBy(report.results(), classNames());
         updated.write(record ? durationsFile : output.resolve("durations.tsv"));
@@ -84,10 +87,6 @@ final class TestRun {
             jobs.add(analysis);
         }
         return jobs;
-    }
-
-    private static boolean runsNodes(Job job) {
-        return job instanceof Job.Tests each && each.module().kind() == TestModule.Kind.CLUSTERS;
     }
 
     private boolean buildDistribution() throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package quire.testrunner;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -44,6 +45,21 @@ class JobQueueTest {
         running.remove(first);
         startWhatFits(queue, running);
         assertThat(running).containsExactly(narrow, second);
+    }
+
+    @Test
+    void onlyComputationRunsInIdleTimeAndOnlyWhileClustersAreToCome() {
+        Job cluster = testsOf("quire-system-tests");
+        Job computation = testsOf("quire-core");
+        var queue = new JobQueue(List.of(cluster, testsOf("quire-node"), computation), 8);
+
+        assertThat(queue.nextForIdleTime()).contains(computation);
+        queue.remove(cluster);
+        assertThat(queue.nextForIdleTime()).isEmpty();
+    }
+
+    private static Job testsOf(String module) {
+        return new Job.Tests(module, new TestModule(Path.of(module)), new Needs(1, false), false, 1, List.of());
     }
 
     private static void startWhatFits(JobQueue queue, List<Job> running) {
