@@ -39,3 +39,9 @@ The equal cost for each message is the evidence that idle queues are free. The c
 - In a storm of faults one partition's queue got no worker for two minutes. The live workers had one partition each, which points to departed members
   whose sessions each new coordinator had begun again; the record has no list of members to prove it. Kafka's assignor gives a partition to one worker
   unless there are more workers than partitions. One that always gives it to two would close this, and isn't built.
+
+## Two workers for each partition
+
+Kafka's assignor gives a partition to one worker unless there are more workers than partitions. A recorded check saw partitions wait 45 s for a worker that had been killed.
+`QueueAssignor` gives each at least two. Giving every partition to every worker would survive any deaths, but 1,000 workers on 1,000 partitions would need a million places in sessions.
+Ending a member's session when its connection closes would not cover a frozen machine. Neither was built.

@@ -69,6 +69,7 @@ public record EmbeddedGroupCoordinator(
             CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.HEARTBEAT_MILLIS);
 
     private static final Map<String, Object> SHARE_SETTINGS = Map.of(
+            GroupCoordinatorConfig.SHARE_GROUP_ASSIGNORS_CONFIG, QueueAssignor.class.getName(),
             GroupCoordinatorConfig.SHARE_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG, GroupDefaults.OFFLOADS_ASSIGNOR,
             GroupCoordinatorConfig.SHARE_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG, GroupDefaults.ASSIGNMENT_INTERVAL_MILLIS,
             GroupCoordinatorConfig.SHARE_GROUP_SESSION_TIMEOUT_MS_CONFIG, GroupDefaults.SESSION_TIMEOUT_MILLIS,
