@@ -1,5 +1,6 @@
 package quire.controller.recovery;
 
+import quire.model.metadata.GroupSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class CatalogRescue {
     private final Map<Long, Topic> topics = new TreeMap<>();
     private final Map<String, Tenant> tenants = new TreeMap<>();
     private final Map<String, TenantAcls> acls = new TreeMap<>();
+    private final Map<String, GroupSettings> groups = new TreeMap<>();
     private final Map<String, Sighting> latestOwners = new HashMap<>();
     private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
     private List<byte[]> digests = List.of();
@@ -165,6 +167,7 @@ public final class CatalogRescue {
                     .forEach(this::takeFrom);
             rows.tenants().forEach(this::takeFrom);
             narrowAcls(rows);
+            keepDeadLetters(rows);
             noteOwners(rows);
         }
     }
@@ -221,11 +224,27 @@ public final class CatalogRescue {
         }
     }
 
+    /** A queue without a dead-letter topic drops its dead messages. */
+    private void keepDeadLetters(CatalogImage.Rows rows) {
+        Set<String> namesakes = namesakesIn(rows);
+        for (GroupSettings theirs : rows.groups()) {
+            Map<String, String> values = new HashMap<>(catalog.groups().of(theirs.group()).values());
+            if (theirs.values().get(GroupSettings.DEAD_LETTER_TOPIC) instanceof String topic
+                    && !namesakes.contains(Topic.tenantOf(theirs.group()))
+                    && !topic.isEmpty()
+                    && values.getOrDefault(GroupSettings.DEAD_LETTER_TOPIC, "").isEmpty()) {
+                values.put(GroupSettings.DEAD_LETTER_TOPIC, topic);
+                groups.put(theirs.group(), new GroupSettings(theirs.group(), values));
+            }
+        }
+    }
+
+    private Set<String> namesakesIn(CatalogImage.Rows rows) {
+        return rows.tenants().stream().filter(this::isNamesake).map(Tenant::name).collect(Collectors.toSet());
+    }
+
     private void noteOwners(CatalogImage.Rows rows) {
-        Set<String> namesakes = rows.tenants().stream()
-                .filter(this::isNamesake)
-                .map(Tenant::name)
-                .collect(Collectors.toSet());
+        Set<String> namesakes = namesakesIn(rows);
         for (Topic topic : rows.topics()) {
             if (!namesakes.contains(topic.tenant())) {
                 topic.numbers()
@@ -363,13 +382,14 @@ public final class CatalogRescue {
                                 .acls(row.tenant(), row.tenantId())
                                 .acls()));
         owners.values().removeIf(catalog.forgotten()::knows);
-        Stream<Change> safer = Stream.concat(
-                Stream.<Change>concat(
-                        tenants.values().stream().map(Change.PutTenant::new),
-                        acls.values().stream().map(Change.PutAcls::new)),
-                topics.values().stream().map(Change.PutTopic::new));
-        return Stream.concat(safer, owners.values().stream().map(Change.PutForgotten::new))
-                .toList();
+        groups.values().removeIf(row -> row.equals(catalog.groups().of(row.group())));
+        List<Change> changes = new ArrayList<>();
+        tenants.values().forEach(row -> changes.add(new Change.PutTenant(row)));
+        acls.values().forEach(row -> changes.add(new Change.PutAcls(row)));
+        topics.values().forEach(row -> changes.add(new Change.PutTopic(row)));
+        groups.values().forEach(row -> changes.add(new Change.PutGroupSettings(row)));
+        owners.values().forEach(row -> changes.add(new Change.PutForgotten(row)));
+        return changes;
     }
 
     private static List<Change> firstPartOf(List<Change> changes) {

@@ -214,6 +214,7 @@ public final class CatalogImage {
                 rows.topics().addAll(shelved.topics());
                 rows.tenants().addAll(shelved.tenants());
                 rows.acls().addAll(shelved.acls());
+                rows.groups().addAll(shelved.groups());
             } catch (MalformedException _) {
                 // Another node's copy may be whole.
             }

@@ -11,6 +11,8 @@ import quire.model.codec.ByteWriter;
  * @param values checked by the front end. Topics have their full names.
  */
 public record GroupSettings(String group, Map<String, String> values) {
+    public static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
+
     public GroupSettings {
         values = Map.copyOf(values);
     }

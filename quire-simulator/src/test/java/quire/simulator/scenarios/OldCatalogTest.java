@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.model.metadata.GroupSettings;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +65,21 @@ class OldCatalogTest {
 
         assertThat(byTopic.consumeAll()).containsExactly("paid");
         assertThat(byCap.consumeAll()).containsExactly("paid");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aQueueKeepsItsDeadLetterTopic(Loss loss) {
+        cluster.createPartition("acme.failed");
+        Runnable rollBack = cluster.backUpControllers();
+        var settings = Map.of(GroupSettings.DEAD_LETTER_TOPIC, "acme.failed");
+        order(new AdminCommand.ConfigureGroup("acme.workers", tenants().idOf("acme").value(), settings, List.of()));
+        cluster.runFor(ofSeconds(30));
+
+        suffer(loss, rollBack);
+
+        var groups = cluster.activeController().broker().cluster().catalog().groups();
+        assertThat(groups.of("acme.workers").values()).isEqualTo(settings);
     }
 
     @ParameterizedTest

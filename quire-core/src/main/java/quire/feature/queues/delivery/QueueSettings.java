@@ -1,5 +1,6 @@
 package quire.feature.queues.delivery;
 
+import quire.model.metadata.GroupSettings;
 import java.util.Map;
 
 /**
@@ -25,7 +26,7 @@ public record QueueSettings(
     public static final String BACKOFF_MS = "share.redelivery.backoff.ms";
     public static final String MAX_BACKOFF_MS = "share.redelivery.backoff.max.ms";
     public static final String DELAYS = "share.delayed.delivery.enable";
-    public static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
+    public static final String DEAD_LETTER_TOPIC = GroupSettings.DEAD_LETTER_TOPIC;
 
     /** Clients neither see nor set it. It follows the login that set the dead-letter topic. */
     public static final String SHORT_NAMES = "errors.deadletterqueue.short.names";
