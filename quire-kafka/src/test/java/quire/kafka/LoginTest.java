@@ -1,7 +1,5 @@
 package quire.kafka;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,8 +8,10 @@ import static quire.kafka.SecureServer.logIn;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.PasswordCallback;
@@ -65,9 +65,7 @@ class LoginTest {
 
     @Test
     void anUnknownLoginShowsASteadySaltOfItsOwnJustAsARealOneDoes() {
-        assertThat(challenge("ghost"))
-                .isEqualTo(challenge("ghost"))
-                .isNotEqualTo(challenge("spectre"));
+        assertThat(challenge("ghost")).isEqualTo(challenge("ghost")).isNotEqualTo(challenge("spectre"));
     }
 
     @Test

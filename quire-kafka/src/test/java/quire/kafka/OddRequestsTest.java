@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static quire.kafka.Requests.outcome;
@@ -8,6 +7,7 @@ import static quire.kafka.Requests.produce;
 import static quire.kafka.Requests.records;
 
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;

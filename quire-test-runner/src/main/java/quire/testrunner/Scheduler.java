@@ -18,7 +18,7 @@ final class Scheduler {
     private final List<RunningJob> running = new CopyOnWriteArrayList<>();
 
     Scheduler(Cores cores, JobStarter starter, Report report, int jobsInIdleTime) {
- this.jobsInIdleTime = jobsInIdleTime;
+        this.jobsInIdleTime = jobsInIdleTime;
         this.cores = cores;
         this.starter = starter;
         this.report = report;
@@ -38,8 +38,10 @@ final class Scheduler {
 
     private void startWhatFits(JobQueue queue) throws IOException {
         while (true) {
-            Optional<Job> next =
-                    queue.next(running.stream().filter(each -> !each.cores.isEmpty()).map(each -> each.job).toList());
+            Optional<Job> next = queue.next(running.stream()
+                    .filter(each -> !each.cores.isEmpty())
+                    .map(each -> each.job)
+                    .toList());
             List<Integer> borrowed = next.isEmpty() ? List.of() : cores.borrow(queue.width(next.get()));
             if (borrowed.isEmpty()) {
                 if (running.isEmpty()) {

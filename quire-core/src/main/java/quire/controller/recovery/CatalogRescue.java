@@ -1,6 +1,5 @@
 package quire.controller.recovery;
 
-import quire.model.metadata.GroupSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
@@ -21,6 +19,7 @@ import quire.model.metadata.CatalogImage;
 import quire.model.metadata.Change;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.ForgottenTopics;
+import quire.model.metadata.GroupSettings;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Lineage;
 import quire.model.metadata.Member;
@@ -228,7 +227,8 @@ public final class CatalogRescue {
     private void keepDeadLetters(CatalogImage.Rows rows) {
         Set<String> namesakes = namesakesIn(rows);
         for (GroupSettings theirs : rows.groups()) {
-            Map<String, String> values = new HashMap<>(catalog.groups().of(theirs.group()).values());
+            Map<String, String> values =
+                    new HashMap<>(catalog.groups().of(theirs.group()).values());
             if (theirs.values().get(GroupSettings.DEAD_LETTER_TOPIC) instanceof String topic
                     && !namesakes.contains(Topic.tenantOf(theirs.group()))
                     && !topic.isEmpty()
@@ -240,7 +240,10 @@ public final class CatalogRescue {
     }
 
     private Set<String> namesakesIn(CatalogImage.Rows rows) {
-        return rows.tenants().stream().filter(this::isNamesake).map(Tenant::name).collect(Collectors.toSet());
+        return rows.tenants().stream()
+                .filter(this::isNamesake)
+                .map(Tenant::name)
+                .collect(Collectors.toSet());
     }
 
     private void noteOwners(CatalogImage.Rows rows) {

@@ -1,6 +1,5 @@
 package quire.groups.coordinator;
 
-import quire.kafka.cluster.TopicIds;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.groups.log.RecordKeys;
 import quire.groups.log.ShardLog;
+import quire.kafka.cluster.TopicIds;
 import quire.model.metadata.Catalog;
 
 /**

@@ -31,9 +31,10 @@ class QueueAssignorTest {
                 held.put("worker-" + step, Set.of());
                 held.putAll(assign(held, partitions, Optional.empty()));
 
-                assertThat(IntStream.range(0, partitions)).allSatisfy(partition -> assertThat(held.values())
-                        .filteredOn(own -> own.contains(partition))
-                        .hasSizeGreaterThanOrEqualTo(Math.min(2, held.size())));
+                assertThat(IntStream.range(0, partitions))
+                        .allSatisfy(partition -> assertThat(held.values())
+                                .filteredOn(own -> own.contains(partition))
+                                .hasSizeGreaterThanOrEqualTo(Math.min(2, held.size())));
                 var sizes = held.values().stream().mapToInt(Set::size).summaryStatistics();
                 assertThat(sizes.getMin()).isPositive().isGreaterThanOrEqualTo(sizes.getMax() - 2);
             }
@@ -63,10 +64,13 @@ class QueueAssignorTest {
                 worker,
                 new MemberSubscriptionAndAssignmentImpl(
                         Optional.empty(), Optional.empty(), Set.of(id), new Assignment(Map.of(id, had)))));
-        var group = new GroupSpecImpl(members, SubscriptionType.HOMOGENEOUS, Map.of(), ready.map(some -> Map.of(id, some)));
+        var group =
+                new GroupSpecImpl(members, SubscriptionType.HOMOGENEOUS, Map.of(), ready.map(some -> Map.of(id, some)));
         Map<String, Set<Integer>> gets = new TreeMap<>();
         new QueueAssignor()
-                .assign(group, new SubscribedTopicDescriberImpl(TopicsSnapshot.empty(0).with(topic)))
+                .assign(
+                        group,
+                        new SubscribedTopicDescriberImpl(TopicsSnapshot.empty(0).with(topic)))
                 .members()
                 .forEach((worker, own) -> gets.put(worker, own.partitions().getOrDefault(id, Set.of())));
         return gets;

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.GroupSettings;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import quire.feature.usage.Traffic;
 import quire.model.metadata.Acl;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
+import quire.model.metadata.GroupSettings;
 import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
@@ -73,7 +73,8 @@ class OldCatalogTest {
         cluster.createPartition("acme.failed");
         Runnable rollBack = cluster.backUpControllers();
         var settings = Map.of(GroupSettings.DEAD_LETTER_TOPIC, "acme.failed");
-        order(new AdminCommand.ConfigureGroup("acme.workers", tenants().idOf("acme").value(), settings, List.of()));
+        order(new AdminCommand.ConfigureGroup(
+                "acme.workers", tenants().idOf("acme").value(), settings, List.of()));
         cluster.runFor(ofSeconds(30));
 
         suffer(loss, rollBack);

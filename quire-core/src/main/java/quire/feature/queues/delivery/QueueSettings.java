@@ -1,7 +1,7 @@
 package quire.feature.queues.delivery;
 
-import quire.model.metadata.GroupSettings;
 import java.util.Map;
+import quire.model.metadata.GroupSettings;
 
 /**
  * What a share group's settings say about its deliveries.
