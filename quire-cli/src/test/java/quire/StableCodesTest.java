@@ -34,7 +34,7 @@ class StableCodesTest {
                                         .collect(Collectors.joining())))
                 .containsExactlyInAnyOrder(
                         "Code 0=OK 1=ALREADY_EXISTS 2=NOT_FOUND 3=INVALID 4=TOO_FEW_NODES 5=TIMED_OUT 6=OVER_QUOTA 7=THROTTLED",
-                        "Quota 0=BYTES_IN 1=BYTES_OUT 2=REQUESTS 3=PARTITIONS 4=GROUPS 5=CONNECTIONS 6=STORED_BYTES 7=RETENTION_MS 8=GROUP_BYTES 9=GROUP_MEMBERS",
+                        "Quota 0=BYTES_IN 10=TRANSACTIONAL_IDS 1=BYTES_OUT 2=REQUESTS 3=PARTITIONS 4=GROUPS 5=CONNECTIONS 6=STORED_BYTES 7=RETENTION_MS 8=GROUP_BYTES 9=GROUP_MEMBERS",
                         "Liveness 0=LIVE 1=STOPPING 2=FENCED",
                         "Duty 0=NORMAL 1=MAINTENANCE 2=DECOMMISSION",
                         "Lane 0=CONTROL 1=DATA 2=BULK 3=HOT 4=PROBE",
@@ -48,6 +48,7 @@ class StableCodesTest {
                         "Fate 0=AVAILABLE 1=REJECTED 2=EXHAUSTED 3=ACCEPTED 4=DEAD_LETTERED 5=DROPPED 6=SKIPPED 7=ADMITTED",
                         "QueueResult 0=UNAVAILABLE 1=OK 2=NOT_LEADER 3=NO_QUEUE 4=NOT_LOCKED 5=NO_RENEWALS 6=TOO_MANY",
                         "Verb 0=DESCRIBE 1=DESCRIBE_WITH_AGE 2=START 3=START_AT_TIME 4=RESET 5=DROP",
+                        "Cause 0=INITIALISED 1=COMMITTED 2=ABORTED 3=TIMED_OUT",
                         "Ruling 0=GRANTED 1=NOT_COORDINATOR 2=BUSY 3=UNKNOWN_PRODUCER 4=FENCED 5=EPOCH_ENDED 6=INVALID_STATE 7=OVER_QUOTA",
                         "DiskState 0=NEW 1=LOST 2=KEPT",
                         "Stage 0=WAITING 1=CATCHING_UP 2=OPEN");

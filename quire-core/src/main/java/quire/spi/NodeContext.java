@@ -1,6 +1,8 @@
 package quire.spi;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.model.Network;
@@ -31,6 +33,9 @@ public interface NodeContext {
     void tellController(ToController message);
 
     boolean hearsController();
+
+    /** One that was never given out, or empty if none can be had just now. It completes on the engine thread. */
+    CompletableFuture<OptionalLong> newProducerId(String tenant);
 
     /** Whether its disk is so full that an operator is warned, which is a while before any write is refused. */
     boolean isShortOfSpace();

@@ -237,7 +237,7 @@ public final class TenantCommands {
                 arity = "1..*",
                 paramLabel = "QUOTA=LIMIT",
                 description =
-                        "bytes-in, bytes-out and requests (each a second), partitions, groups, group-members, group-bytes, connections, stored-bytes, retention-ms.")
+                        "bytes-in, bytes-out and requests (each a second), partitions, groups, group-members, group-bytes, transactional-ids, connections, stored-bytes, retention-ms.")
         Map<String, String> limits = new LinkedHashMap<>();
 
         @Override

@@ -1,6 +1,8 @@
 package quire.broker.engine;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -9,6 +11,7 @@ import quire.broker.Host;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
 import quire.broker.link.NodeMessenger;
+import quire.broker.metadata.ProducerIds;
 import quire.model.Network;
 import quire.model.ToController;
 import quire.model.metadata.ClusterState;
@@ -39,6 +42,7 @@ record FeatureContext(
         Partitions partitions,
         HostedJournals journals,
         NodeServices services,
+        ProducerIds producerIds,
         LongConsumer onMoved)
         implements NodeContext {
     @Override
@@ -54,6 +58,13 @@ record FeatureContext(
     @Override
     public boolean hearsController() {
         return messenger.hearsController();
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> newProducerId(String tenant) {
+        CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+        producerIds.take(tenant, result);
+        return result;
     }
 
     @Override

@@ -232,6 +232,7 @@ final class NodeAssembler {
                 new LedPartitions(cluster.catalog(), led, writes, host),
                 journals,
                 services,
+                producerIds,
                 this::onMoved);
         Features.ALL.forEach(feature -> services.add(feature.start(context)));
         services.add(status);

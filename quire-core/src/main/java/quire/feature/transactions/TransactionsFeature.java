@@ -1,6 +1,7 @@
 package quire.feature.transactions;
 
 import java.util.List;
+import quire.feature.transactions.coordinator.CoordinatorService;
 import quire.feature.transactions.protocol.TransactionMessage;
 import quire.spi.Feature;
 import quire.spi.MessageFamily;
@@ -16,6 +17,6 @@ public final class TransactionsFeature implements Feature {
 
     @Override
     public NodeService start(NodeContext node) {
-        return new NodeService() {};
+        return new CoordinatorService(node);
     }
 }

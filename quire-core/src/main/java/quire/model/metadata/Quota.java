@@ -33,7 +33,9 @@ public enum Quota implements Coded {
     /** Of memory, for the groups' offsets, members and assignments. */
     GROUP_BYTES(8, 32L << 20),
     /** In all the groups together, with those that are still joining. */
-    GROUP_MEMBERS(9, 2000);
+    GROUP_MEMBERS(9, 2000),
+    /** Those that the node coordinates. */
+    TRANSACTIONAL_IDS(10, 10_000);
 
     public static final long UNLIMITED = Long.MAX_VALUE;
 

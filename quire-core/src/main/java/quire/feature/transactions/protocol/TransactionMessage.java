@@ -14,8 +14,9 @@ import quire.spi.MessageFamily;
  * <ol>
  *   <li>Every answer rests on committed state, and a final one on proof that it still led after the request arrived.
  *   <li>Every partition that a transaction enlisted gets {@link EndTransaction} until it confirms, whether or not it has a batch.
- *   <li>An id's transaction is decided only once all have confirmed the one before. So an open transaction of a producer that is
- *       older than {@link Enlisted#previous} began after it had been ended there, and must be aborted.
+ *   <li>A partition is told of a decision only once it has confirmed the id's earlier ones, and a transaction opens only once all
+ *       have confirmed the last but one. So an open transaction of a producer that is older than {@link Enlisted#previous}
+ *       began after it had been ended there, and must be aborted.
  *   <li>Under the older protocol, whose transactions share an epoch, AddPartitionsToTxn is answered only once those partitions have
  *       confirmed the transaction before. So a batch with the producer id and epoch of an open transaction belongs to that one.
  * </ol>
@@ -73,6 +74,10 @@ public sealed interface TransactionMessage extends Message {
      */
     record DecisionTold(long id, Decision decision) implements TransactionMessage, PeerReply {}
 
+    /** Like {@link EndTransaction}, for one of the groups' shards. It too is answered by {@link TransactionEnded}. */
+    record EndOffsets(long id, String transactionalId, Decision decision, long partitionId)
+            implements TransactionMessage {}
+
     MessageFamily<TransactionMessage> FAMILY = new MessageFamily<>(TransactionMessage.class, 240, 251)
             .add(
                     240,
@@ -128,7 +133,15 @@ public sealed interface TransactionMessage extends Message {
                     245,
                     DecisionTold.class,
                     (m, out) -> out.int64(m.id()).struct(m.decision(), Decision::write),
-                    in -> new DecisionTold(in.int64(), in.struct(Decision::read)));
+                    in -> new DecisionTold(in.int64(), in.struct(Decision::read)))
+            .add(
+                    246,
+                    EndOffsets.class,
+                    (m, out) -> out.int64(m.id())
+                            .string(m.transactionalId())
+                            .struct(m.decision(), Decision::write)
+                            .int64(m.partitionId()),
+                    in -> new EndOffsets(in.int64(), in.string(), in.struct(Decision::read), in.int64()));
 
     private static void writeId(long partitionId, ByteWriter out) {
         out.int64(partitionId);
