@@ -6,8 +6,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quire.feature.transactions.partition.OpenTransaction;
 import quire.model.OffsetGaps;
 import quire.model.Outcome;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.SealedPiece;
@@ -49,6 +52,34 @@ public interface LedJournal extends Leadership {
 
     /** The partition's high watermark. A gap that no message follows yet is left out, so that consumers can reach it. */
     long nextOffset(long pieceId);
+
+    /** Kafka's last stable offset: every transaction with a batch before it has ended. */
+    default long stableOffset(long pieceId) {
+        return nextOffset(pieceId);
+    }
+
+    /** See {@link quire.spi.Partitions#findAborts}. */
+    default CompletableFuture<Aborts> findAborts(Topic topic, Route route, List<BatchBytes> batches, long from) {
+        for (BatchBytes batch : batches) {
+            if (batch.isTransactional() && !batch.isMarker()) {
+                return findAborts(
+                        topic,
+                        route,
+                        Math.max(from, batch.baseOffset()),
+                        batches.getLast().endOffset());
+            }
+        }
+        return CompletableFuture.completedFuture(Aborts.NONE);
+    }
+
+    /** The same for a range, which must begin within a batch that a transaction wrote. */
+    default CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to) {
+        return CompletableFuture.completedFuture(Aborts.NONE);
+    }
+
+    default List<OpenTransaction> openTransactions(long pieceId) {
+        return List.of();
+    }
 
     /** A read in one gets the first batch after it. */
     default OffsetGaps gaps(long pieceId) {

@@ -10,15 +10,32 @@ import quire.model.RetryStyle;
  * @param timeoutMillis for which it waits on a slow journal instead of being refused. Any batch waits for a few seconds.
  * @param connection null for a node's own writes
  * @param wantsAnswer false if the client never retries, and had no reason to stay connected
+ * @param transaction null unless the request has a transactional id
  */
 public record RetryContext(
         int wentBackInEpoch,
         RetryStyle style,
         int timeoutMillis,
         @Nullable ProducerConnection connection,
-        boolean wantsAnswer) {
+        boolean wantsAnswer,
+        @Nullable Transaction transaction) {
+    /**
+     * @param id in full, and one that the client may write under
+     * @param addsPartitions whether a batch adds its partition to the transaction by itself, as under KIP-890
+     */
+    public record Transaction(String id, boolean addsPartitions) {}
+
     /** For a node's own writes. */
     public static final RetryContext NONE = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true);
+
+    public RetryContext(
+            int wentBackInEpoch,
+            RetryStyle style,
+            int timeoutMillis,
+            @Nullable ProducerConnection connection,
+            boolean wantsAnswer) {
+        this(wentBackInEpoch, style, timeoutMillis, connection, wantsAnswer, null);
+    }
 
     /** Null if no client reads the answer. */
     public @Nullable ProducerConnection answeredOn() {

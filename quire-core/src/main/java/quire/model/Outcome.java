@@ -21,12 +21,20 @@ public enum Outcome {
     DELETED,
     OUT_OF_ORDER_SEQUENCE,
     STALE_PRODUCER_EPOCH,
+    /** The batch belongs to no open transaction of its producer's. Nothing was appended. */
+    INVALID_TRANSACTION_STATE,
+    /** Its coordinator has no such id, or another producer id for it. Nothing was appended. */
+    UNKNOWN_TRANSACTIONAL_ID,
+    /** The transaction may have no more partitions. Nothing was appended. */
+    TRANSACTION_TOO_LARGE,
+    /** No more transactions may be open in the partition until one ends. Nothing was appended; worth retrying. */
+    TOO_MANY_TRANSACTIONS,
     /** The partition doesn't end at the expected offset. Nothing was appended. */
     UNEXPECTED_OFFSET;
 
     /** Whether a client that gets it sends the batch to the same node again. */
     public boolean isRetriedHere() {
-        return this == UNAVAILABLE || this == TIMED_OUT || this == DISK_FULL;
+        return this == UNAVAILABLE || this == TIMED_OUT || this == DISK_FULL || this == TOO_MANY_TRANSACTIONS;
     }
 
     public boolean isStored() {

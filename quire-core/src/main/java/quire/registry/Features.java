@@ -10,6 +10,7 @@ import quire.feature.tiering.backup.BackupFeature;
 import quire.feature.tiering.status.TierInspector;
 import quire.feature.tiering.write.UploadFeature;
 import quire.feature.transactions.TransactionsFeature;
+import quire.feature.transactions.partition.PartitionTransactionsFeature;
 import quire.feature.usage.UsageFeature;
 import quire.spi.Feature;
 
@@ -21,6 +22,7 @@ public final class Features {
             TierInspector::new,
             new BackupFeature(), // messages 184 to 191
             new ProducersFeature(),
+            new PartitionTransactionsFeature(),
             new CompactionFeature(),
             new MovesFeature(), // messages 112 to 127
             new QueuesFeature(), // messages 208 to 223

@@ -5,6 +5,7 @@ import quire.feature.compaction.Cleanings;
 import quire.feature.producers.Producers;
 import quire.feature.queues.state.Queues;
 import quire.feature.tiering.state.Tiers;
+import quire.feature.transactions.partition.PartitionTransactions;
 import quire.feature.transactions.state.TransactionTable;
 import quire.feature.usage.UsageLedger;
 import quire.spi.StateMachineType;
@@ -13,7 +14,13 @@ import quire.spi.StateMachineType;
 public final class StateMachines {
     public static final List<StateMachineType<?>> ALL = List.of(
             // One line each, by section.
-            Producers.TYPE, UsageLedger.TYPE, Tiers.TYPE, Cleanings.TYPE, Queues.TYPE, TransactionTable.TYPE);
+            Producers.TYPE,
+            UsageLedger.TYPE,
+            Tiers.TYPE,
+            Cleanings.TYPE,
+            Queues.TYPE,
+            TransactionTable.TYPE,
+            PartitionTransactions.TYPE);
 
     private StateMachines() {}
 }

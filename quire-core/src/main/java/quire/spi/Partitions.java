@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import quire.model.Outcome;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
@@ -26,6 +27,17 @@ public interface Partitions {
 
     /** The first batch that ends after the offset and has a timestamp of at least this. It fails and completes like a read. */
     CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp);
+
+    /** Every transaction with a batch before this offset has ended. It is 0 unless this node leads the partition. */
+    long stableOffset(Route route);
+
+    /**
+     * The aborted transactions among some batches that have just been read, all before the stable offset. It is nearly always done at
+     * once. It fails if they have been deleted or compacted since, or if markers must be read and can't be soon.
+     *
+     * @param from where the read began
+     */
+    CompletableFuture<Aborts> findAborts(Topic topic, Route route, List<BatchBytes> batches, long from);
 
     /** Like a client's batch, it waits its tenant's turn and counts against the stored bytes. Completes on the engine thread. */
     CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch);

@@ -22,6 +22,7 @@ import quire.broker.status.TakeoverTimer;
 import quire.broker.status.Telemetry;
 import quire.broker.write.WritePathFactory;
 import quire.feature.retention.Retention;
+import quire.feature.transactions.partition.JournalTransactions;
 import quire.model.metadata.Catalog;
 import quire.replication.JournalLeader;
 import quire.replication.ReplicationContext;
@@ -83,7 +84,9 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 settleSoon);
         PartitionReads reads = readsOf.apply(journal.replica());
         Retention retention = journal.parts().get(Retention.class);
-        var view = new LeaderView(log, retention, journal.replica(), journal.clock(), reads, host.engine());
+        JournalTransactions transactions = journal.parts().get(JournalTransactions.class);
+        var view =
+                new LeaderView(log, retention, transactions, journal.replica(), journal.clock(), reads, host.engine());
         var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);
         var meter = new JournalLoadMeter(
                 journal.id(),

@@ -15,6 +15,7 @@ import quire.broker.journal.LedJournals;
 import quire.broker.journal.WriteDispatcher;
 import quire.broker.write.ProducedBatch;
 import quire.model.Outcome;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
@@ -56,6 +57,16 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
     @Override
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
         return ask(route, journal -> journal.findTimestamp(topic, route, offset, timestamp));
+    }
+
+    @Override
+    public long stableOffset(Route route) {
+        return led.get(route.journal()) instanceof LedJournal journal ? journal.stableOffset(route.pieceId()) : 0;
+    }
+
+    @Override
+    public CompletableFuture<Aborts> findAborts(Topic topic, Route route, List<BatchBytes> batches, long from) {
+        return ask(route, journal -> journal.findAborts(topic, route, batches, from));
     }
 
     private <T> CompletableFuture<T> ask(Route route, Function<LedJournal, CompletableFuture<T>> question) {

@@ -12,15 +12,20 @@ import quire.broker.LedJournal;
 import quire.broker.replica.LeaderLog;
 import quire.feature.retention.Retention;
 import quire.feature.retention.TrimPoint;
+import quire.feature.transactions.partition.JournalTransactions;
+import quire.feature.transactions.partition.OpenTransaction;
+import quire.feature.transactions.partition.PartitionTransactions;
 import quire.model.Headroom;
 import quire.model.OffsetGaps;
 import quire.model.Outcome;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.replication.JournalClock;
 import quire.spi.SharedQuestion;
@@ -33,6 +38,7 @@ import quire.storage.Replica;
 public final class LeaderView implements LedJournal {
     private final LeaderLog log;
     private final Retention retention;
+    private final JournalTransactions transactions;
     private final Replica replica;
     private final PartitionReads reads;
     private final AcrossSwaps acrossSwaps;
@@ -44,12 +50,14 @@ public final class LeaderView implements LedJournal {
     public LeaderView(
             LeaderLog log,
             Retention retention,
+            JournalTransactions transactions,
             Replica replica,
             JournalClock clock,
             PartitionReads reads,
             Executor engine) {
         this.log = log;
         this.retention = retention;
+        this.transactions = transactions;
         this.replica = replica;
         this.reads = reads;
         this.acrossSwaps = new AcrossSwaps(replica);
@@ -100,6 +108,24 @@ public final class LeaderView implements LedJournal {
     @Override
     public long nextOffset(long pieceId) {
         return replica.state().partition(pieceId) instanceof Partition held ? held.endOffset() : 0;
+    }
+
+    @Override
+    public long stableOffset(long pieceId) {
+        JournalState state = replica.state();
+        return state.partition(pieceId) instanceof Partition held
+                ? PartitionTransactions.of(state).stableOffset(held, held.endOffset())
+                : 0;
+    }
+
+    @Override
+    public CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to) {
+        return transactions.findAborts(topic, route, from, to);
+    }
+
+    @Override
+    public List<OpenTransaction> openTransactions(long pieceId) {
+        return PartitionTransactions.of(replica.state()).openIn(pieceId);
     }
 
     @Override

@@ -97,7 +97,7 @@ public record ProducedBatch(
         });
     }
 
-    private ProducedBatch answeredTo(Consumer<AppendResult> other) {
+    ProducedBatch answeredTo(Consumer<AppendResult> other) {
         return new ProducedBatch(topic, route, batch, expectedOffset, retry, other, arrivedNanos);
     }
 

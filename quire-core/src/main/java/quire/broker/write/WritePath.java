@@ -30,6 +30,7 @@ public final class WritePath {
     private final SpaceAdmission spaceAdmission;
     private final InFlightWrites inFlight;
     private final OutOfSequenceWrites outOfSequence;
+    private final TransactionalWrites transactional;
     private final Runnable settleSoon;
     private final Telemetry telemetry;
     private final LongSupplier nanos;
@@ -45,6 +46,7 @@ public final class WritePath {
             SpaceAdmission spaceAdmission,
             InFlightWrites inFlight,
             OutOfSequenceWrites outOfSequence,
+            TransactionalWrites transactional,
             Runnable settleSoon,
             Telemetry telemetry,
             LongSupplier nanos) {
@@ -57,6 +59,7 @@ public final class WritePath {
         this.spaceAdmission = spaceAdmission;
         this.inFlight = inFlight;
         this.outOfSequence = outOfSequence;
+        this.transactional = transactional;
         this.settleSoon = settleSoon;
         this.telemetry = telemetry;
         this.nanos = nanos;
@@ -65,7 +68,13 @@ public final class WritePath {
     public void submit(ProducedBatch write) {
         if (cannotOutwaitJournal(write)) {
             write.refuse(Outcome.UNAVAILABLE, telemetry);
-        } else if (log.isOpen() && waiting.isEmpty() && inFlight.hasRoom() && mayGo(write)) {
+        } else if (!write.batch().isTransactional() || !transactional.holdUntilOpen(write, this::submitAgain)) {
+            admitOrQueue(write);
+        }
+    }
+
+    private void admitOrQueue(ProducedBatch write) {
+        if (log.isOpen() && waiting.isEmpty() && inFlight.hasRoom() && mayGo(write)) {
             admit(write);
         } else {
             waiting.add(write.topic().tenant(), write.sender(), write, write.cost());
@@ -124,6 +133,14 @@ public final class WritePath {
             write.refuse(Outcome.NOT_LEADER, telemetry);
             return;
         }
+        if (!write.batch().isTransactional()) {
+            judge(write);
+        } else if (transactional.admit(write) instanceof ProducedBatch admitted) {
+            judge(admitted);
+        }
+    }
+
+    private void judge(ProducedBatch write) {
         // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
         // appended.
         boolean isOldest = outOfSequence.hasGoneBack(write) || write.retry().wentBackInEpoch() == Broker.CANNOT_GO_BACK;
@@ -190,6 +207,10 @@ public final class WritePath {
     private void append(ProducedBatch write, long baseOffset, Sequencer.Sender sender) {
         if (write.expectedOffset() != Broker.ANY_OFFSET && write.expectedOffset() != baseOffset) {
             write.refuse(Outcome.UNEXPECTED_OFFSET, telemetry);
+            return;
+        }
+        if (write.batch().isTransactional() && transactional.reusesSequence(write)) {
+            write.refuse(Outcome.INVALID_TRANSACTION_STATE, telemetry);
             return;
         }
         if (!write.isInOrder()) {

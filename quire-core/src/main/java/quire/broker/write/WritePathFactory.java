@@ -8,6 +8,8 @@ import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
 import quire.feature.producers.Sequencer;
+import quire.feature.transactions.partition.JournalTransactions;
+import quire.feature.transactions.partition.TransactionGate;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalKind;
 import quire.spi.BatchSource;
@@ -48,15 +50,18 @@ public final class WritePathFactory {
 
     public WritePath create(LocalJournal journal, LeaderLog log, LedJournal view, Runnable settleSoon) {
         var searches = new LogSearches(view, host.engine(), telemetry);
+        var sequencer = new Sequencer(journal.replica().state());
+        TransactionGate gate = journal.parts().get(JournalTransactions.class).lead(log, sequencer);
         return new WritePath(
                 journal.id(),
                 log,
                 journal.parts(),
-                new Sequencer(journal.replica().state()),
+                sequencer,
                 cluster,
                 space,
                 inFlightWrites(journal, view),
                 new OutOfSequenceWrites(view, archives, searches, telemetry),
+                new TransactionalWrites(gate, sequencer, telemetry),
                 settleSoon,
                 telemetry,
                 host::elapsedNanos);

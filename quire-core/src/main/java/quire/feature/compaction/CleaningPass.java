@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.model.Outcome;
 import quire.model.PieceIds;
+import quire.model.entry.Aborts;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
@@ -47,7 +48,7 @@ final class CleaningPass {
     }
 
     private interface Step {
-        CompletableFuture<?> take(List<CommittedBatch> batches, long from);
+        CompletableFuture<?> take(List<CommittedBatch> batches, long from, Aborts aborts);
     }
 
     private final NodeContext node;
@@ -59,6 +60,7 @@ final class CleaningPass {
     private final Partition open;
     private final CleaningRules rules;
     private final PieceSnapshot before;
+    private final long stableOffset;
 
     private long scannedBytes;
     private long rereadBytes;
@@ -74,6 +76,7 @@ final class CleaningPass {
         this.open = open;
         this.rules = new CleaningRules(topic.cleanup());
         this.before = PieceSnapshot.of(open, journal);
+        this.stableOffset = node.partitions().stableOffset(route);
     }
 
     /** Of uncleaned messages. */
@@ -102,7 +105,7 @@ final class CleaningPass {
 
     private PieceSnapshot.Cleanable findCleanable() {
         try {
-            return before.cleanable(rules, journal.replica());
+            return before.cleanable(rules, stableOffset, journal.replica());
         } catch (IOException damaged) {
             // The store has reported it for repair.
             throw new Abandoned(damaged.toString());
@@ -116,9 +119,9 @@ final class CleaningPass {
                         before.dirtyOffset(),
                         offset -> offset < before.own().endOffset() && !scan.hasStopped(),
                         SCANNED_STEPS_PER_READ * host.stepBytes(),
-                        (batches, from) -> {
+                        (batches, from, aborts) -> {
                             scannedBytes += sizeOf(batches);
-                            return CompletableFuture.runAsync(() -> scan.add(batches, from), host.worker());
+                            return CompletableFuture.runAsync(() -> scan.add(batches, from, aborts), host.worker());
                         })
                 .thenCompose(_ ->
                         copy(scan, new CopyWriter.Survivors(latest, rules.tombstonesFrom(before), scan.endOffset())));
@@ -128,9 +131,9 @@ final class CleaningPass {
         long start = open.firstMessageOffset();
         var writer =
                 new CopyWriter(route.partitionId(), start, survivors, host.format(), host.stepBytes(), freeNumbers());
-        return walk(start, offset -> offset < survivors.endOffset(), host.stepBytes(), (batches, from) -> {
+        return walk(start, offset -> offset < survivors.endOffset(), host.stepBytes(), (batches, from, aborts) -> {
                     rereadBytes += sizeOf(batches);
-                    return CompletableFuture.supplyAsync(() -> writer.pack(batches, from), host.worker())
+                    return CompletableFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
                             .thenComposeAsync(this::append, node.engine());
                 })
                 .thenCompose(_ -> node.barrier().sync())
@@ -197,7 +200,8 @@ final class CleaningPass {
                         require(nextMessageAt(from) > from, "a read has left messages out");
                         return CompletableFuture.completedFuture(from);
                     }
-                    return step.take(batches, from)
+                    return abortsAmong(batches, from)
+                            .thenCompose(aborts -> step.take(batches, from, aborts))
                             .thenApply(_ -> batches.getLast().endOffset());
                 })
                 .whenCompleteAsync(
@@ -209,6 +213,22 @@ final class CleaningPass {
                             }
                         },
                         node.engine());
+    }
+
+    private CompletableFuture<Aborts> abortsAmong(List<CommittedBatch> batches, long from) {
+        return node.partitions()
+                .findAborts(
+                        topic,
+                        route,
+                        batches.stream()
+                                .map(CommittedBatch::bytes)
+                                .filter(batch -> batch.baseOffset() < stableOffset)
+                                .toList(),
+                        from)
+                .handle((aborts, failure) -> {
+                    require(failure == null, "its aborted transactions aren't known just now");
+                    return aborts;
+                });
     }
 
     /** Retention and DeleteRecords go on meanwhile. */

@@ -5,8 +5,10 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.PieceIds;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
+import quire.model.entry.Marker;
 import quire.model.entry.Payload;
 import quire.spi.BatchFormat;
 import quire.spi.BatchFormat.Records;
@@ -72,16 +74,15 @@ final class CopyWriter {
     }
 
     /** The entries for the next batches' survivors from an offset on. */
-    List<Payload> pack(List<CommittedBatch> batches, long from) {
+    List<Payload> pack(List<CommittedBatch> batches, long from, Aborts aborts) {
         List<Payload> entries = new ArrayList<>();
         try {
             for (CommittedBatch batch : batches) {
-                try (Records records = format.open(batch.bytes())) {
-                    while (records.next() && records.offset() < survivors.endOffset()) {
-                        if (records.offset() >= from && survivors.include(records)) {
-                            add(records, entries);
-                        }
-                    }
+                BatchBytes bytes = batch.bytes();
+                if (bytes.isMarker() && bytes.endOffset() == survivors.endOffset()) {
+                    endWith(bytes, entries);
+                } else if (!bytes.isMarker() && !aborts.cover(bytes)) {
+                    addSurvivors(bytes, from, entries);
                 }
             }
             finishBatch(entries);
@@ -93,17 +94,35 @@ final class CopyWriter {
         }
     }
 
+    private void addSurvivors(BatchBytes batch, long from, List<Payload> entries) {
+        try (Records records = format.open(batch)) {
+            while (records.next() && records.offset() < survivors.endOffset()) {
+                if (records.offset() >= from && survivors.include(records)) {
+                    add(records, entries);
+                }
+            }
+        }
+    }
+
+    /** No other marker survives. */
+    private void endWith(BatchBytes marker, List<Payload> entries) {
+        finishBatch(entries);
+        long offset = marker.endOffset() - 1;
+        openCopyIfNeeded(offset, entries);
+        BatchBytes batch = Marker.in(marker).toBatchAfter((int) (offset - baseOffset));
+        batch.stamp(baseOffset, marker.leaderEpoch());
+        append(batch, entries);
+    }
+
     private void add(Records record, List<Payload> entries) {
         if (building != null
                 && (building.sizeBytes() + record.sizeBytes() > batchBytes
                         || !building.accepts(record)
-                        || isOutOfReach(record))) {
+                        || isOutOfReach(record.offset()))) {
             finishBatch(entries);
         }
         if (building == null) {
-            if (copies.isEmpty() || isOutOfReach(record)) {
-                openCopy(isOutOfReach(record) ? record.offset() : baseOffset, entries);
-            }
+            openCopyIfNeeded(record.offset(), entries);
             building = record.beginBatch(baseOffset);
         }
         building.add(record);
@@ -112,8 +131,14 @@ final class CopyWriter {
         }
     }
 
-    private boolean isOutOfReach(Records record) {
-        return record.offset() - baseOffset >= Integer.MAX_VALUE;
+    private void openCopyIfNeeded(long offset, List<Payload> entries) {
+        if (copies.isEmpty() || isOutOfReach(offset)) {
+            openCopy(isOutOfReach(offset) ? offset : baseOffset, entries);
+        }
+    }
+
+    private boolean isOutOfReach(long offset) {
+        return offset - baseOffset >= Integer.MAX_VALUE;
     }
 
     private void openCopy(long startOffset, List<Payload> entries) {
@@ -131,12 +156,15 @@ final class CopyWriter {
         if (building instanceof BatchFormat.Builder full) {
             building = null;
             try (full) {
-                BatchBytes batch = full.build();
-                Payload.CopyRange copy = copies.removeLast();
-                baseOffset += batch.recordCount();
-                copies.add(new Payload.CopyRange(copy.number(), copy.startOffset(), baseOffset));
-                entries.add(new Payload.Batch(PieceIds.of(partitionId, copy.number()), batch));
+                append(full.build(), entries);
             }
         }
+    }
+
+    private void append(BatchBytes batch, List<Payload> entries) {
+        Payload.CopyRange copy = copies.removeLast();
+        baseOffset += batch.recordCount();
+        copies.add(new Payload.CopyRange(copy.number(), copy.startOffset(), baseOffset));
+        entries.add(new Payload.Batch(PieceIds.of(partitionId, copy.number()), batch));
     }
 }

@@ -3,6 +3,7 @@ package quire.feature.compaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.TimeMarks;
+import quire.model.entry.Aborts;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
@@ -26,10 +27,15 @@ final class KeyScan {
     private long stepStartMillis;
 
     /** The first batch that was read of the latest piece. */
+    private @Nullable CommittedBatch firstOfLatestPiece;
+
+    /** The same for the piece that {@link #stop} is in. */
     private @Nullable CommittedBatch firstOfPiece;
 
-    /** The batch in which, or before which, it has stopped. */
+    /** The first batch that reaches beyond {@link #endOffset}, if it has read one. */
     private @Nullable CommittedBatch stop;
+
+    private boolean hasStopped;
 
     KeyScan(PieceSnapshot partition, long limitOffset, long minLagMillis, BatchFormat format, LatestOffsets latest) {
         this.partition = partition;
@@ -45,25 +51,32 @@ final class KeyScan {
     }
 
     boolean hasStopped() {
-        return stop != null;
+        return hasStopped;
     }
 
-    /** Just after a message. */
+    /** Just after a marker, or a message that wasn't aborted. */
     long endOffset() {
         return endOffset;
     }
 
     /** @param from the first batch may begin earlier */
-    void add(List<CommittedBatch> batches, long from) {
+    void add(List<CommittedBatch> batches, long from, Aborts aborts) {
         for (CommittedBatch batch : batches) {
-            if (firstOfPiece == null || firstOfPiece.partitionId() != batch.partitionId()) {
-                firstOfPiece = batch;
+            if (firstOfLatestPiece == null || firstOfLatestPiece.partitionId() != batch.partitionId()) {
+                firstOfLatestPiece = batch;
             }
+            long endBefore = endOffset;
             // The limit was found in the local index, which knows nothing of young batches that are only in the bucket.
-            if (batch.endOffset() > limitOffset
+            hasStopped = batch.endOffset() > limitOffset
                     || partition.writtenBy(batch) >= laggingFromMillis
-                    || !addKeys(batch, from)) {
+                    || (!aborts.cover(batch.bytes()) && !addKeys(batch, from));
+            if (endOffset >= batch.endOffset()) {
+                stop = null;
+            } else if (stop == null || endOffset > endBefore) {
                 stop = batch;
+                firstOfPiece = firstOfLatestPiece;
+            }
+            if (hasStopped) {
                 return;
             }
         }
@@ -76,6 +89,10 @@ final class KeyScan {
             stepStartMillis = millis;
         }
         lastMillis = millis;
+        if (batch.bytes().isMarker()) {
+            endOffset = batch.endOffset();
+            return true;
+        }
         try (BatchFormat.Records records = format.open(batch.bytes())) {
             while (records.next()) {
                 if (records.offset() >= from) {

@@ -94,8 +94,8 @@ record PieceSnapshot(
         return bornMillis;
     }
 
-    /** Blocks on the disk. An earlier piece is cleanable only as a whole. */
-    Cleanable cleanable(CleaningRules rules, ReplicaView replica) throws IOException {
+    /** Blocks on the disk. An earlier piece is cleanable only as a whole. Nothing from the stable offset on is. */
+    Cleanable cleanable(CleaningRules rules, long stableOffset, ReplicaView replica) throws IOException {
         long sparedFrom = nowMillis - rules.sparedMillis(this);
         long laggingFrom = nowMillis - rules.policy().minLagMillis();
         var found = new Cleanable(dirtyOffset, 0);
@@ -103,7 +103,9 @@ record PieceSnapshot(
             if (isDirty(row)) {
                 long newest = earlierPieceEndedBy(row.endOffset());
                 long bytes = found.bytes() + row.retainedBytes();
-                if (newest >= laggingFrom || (newest >= sparedFrom && dirtyBytes() - bytes < rules.sparedBytes())) {
+                if (row.endOffset() > stableOffset
+                        || newest >= laggingFrom
+                        || (newest >= sparedFrom && dirtyBytes() - bytes < rules.sparedBytes())) {
                     return found;
                 }
                 found = new Cleanable(row.endOffset(), bytes);
@@ -112,13 +114,14 @@ record PieceSnapshot(
         Optional<BatchInfo> firstKept = Stream.of(
                         replica.firstBatchAfter(
                                 pieceId(), 0, sparedFrom, Math.max(0, all.bytesBefore() - rules.sparedBytes())),
-                        replica.firstBatchAfter(pieceId(), 0, laggingFrom, 0))
+                        replica.firstBatchAfter(pieceId(), 0, laggingFrom, 0),
+                        stableOffset < own.endOffset() ? replica.firstBatchAfter(pieceId(), stableOffset, 0, 0) : null)
                 .filter(batch -> batch != null && batch.baseOffset() < own.endOffset())
                 .min(Comparator.comparingLong(BatchInfo::baseOffset));
         long keptBytes =
                 all.bytesBefore() - firstKept.map(BatchInfo::bytesBefore).orElse(all.bytesBefore());
         return new Cleanable(
-                firstKept.map(BatchInfo::baseOffset).orElse(own.endOffset()),
+                Math.min(stableOffset, firstKept.map(BatchInfo::baseOffset).orElse(own.endOffset())),
                 found.bytes() + Math.max(0, own.retainedBytes() - keptBytes));
     }
 }

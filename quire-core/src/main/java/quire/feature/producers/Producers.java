@@ -76,7 +76,8 @@ public final class Producers implements JournalStateMachine {
 
     @Override
     public void applyBatch(Entry entry, long pieceId, BatchBytes header, int sizeBytes) {
-        if (header.producerId() >= 0) {
+        // A marker has no sequence. The epoch that it ends is the coordinator's to fence.
+        if (header.producerId() >= 0 && !header.isMarker()) {
             table.record(entry, pieceId, header, nextFingerprint, journal.format() != Payload.EpochStart.OLDEST_FORMAT);
         }
         nextFingerprint = RetryStyle.NO_FINGERPRINT;

@@ -9,6 +9,7 @@ import quire.model.PieceIds;
 import quire.model.RetryStyle;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
+import quire.model.entry.Marker;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
 import quire.spi.JournalView;
@@ -116,7 +117,7 @@ public final class Sequencer {
     /**
      * For a batch that {@linkplain Refusal#DOES_NOT_FOLLOW doesn't follow}, though its producer has gone back to it. If the
      * missing ones may have been acknowledged and then given up, they will never come. Once a producer has written since the
-     * loss, it is held to its sequence again.
+     * loss, it is held to its sequence again. A transaction always is, since it must not commit without them.
      */
     public Verdict judgeGap(long partitionId, BatchBytes batch, Sender sender, Losses losses) {
         ProducerHistory history = historyOf(new ProducerKey(partitionId, batch.producerId()));
@@ -128,7 +129,7 @@ public final class Sequencer {
         boolean mayBeLost = history == null
                 ? losses.epoch() > 0 || losses.mayPrecedePiece()
                 : leavesGap(batch, history, sender) && mayPrecede(losses, partitionId, history);
-        return mayBeLost ? fresh(partitionId) : Refusal.DOES_NOT_FOLLOW;
+        return mayBeLost && !batch.isTransactional() ? fresh(partitionId) : Refusal.DOES_NOT_FOLLOW;
     }
 
     private boolean mayPrecede(Losses losses, long partitionId, ProducerHistory history) {
@@ -139,7 +140,27 @@ public final class Sequencer {
     }
 
     private Fresh fresh(long partitionId) {
-        return new Fresh(Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId)));
+        return new Fresh(nextOffset(partitionId));
+    }
+
+    public long nextOffset(long partitionId) {
+        return Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId));
+    }
+
+    /** Gives a marker its offset, so the entry must be appended at once. */
+    public Payload.Batch place(Marker marker, long partitionId, int leaderEpoch) {
+        BatchBytes batch = marker.toBatch();
+        batch.stamp(nextOffset(partitionId), leaderEpoch);
+        nextOffsets.put(partitionId, batch.endOffset());
+        return new Payload.Batch(partitionId, batch);
+    }
+
+    /** Whether the batch goes back in its producer's sequence, although that producer has written since an offset. */
+    public boolean goesBackSince(long offset, long partitionId, BatchBytes batch) {
+        return historyOf(new ProducerKey(partitionId, batch.producerId())) instanceof ProducerHistory history
+                && history.epoch() == batch.producerEpoch()
+                && history.endOffset() > offset
+                && history.hasPassed(batch);
     }
 
     /** The size of the archive that the batch would one day add a row to, or 0 if it brings the table no new one. */

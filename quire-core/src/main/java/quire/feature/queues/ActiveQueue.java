@@ -84,7 +84,7 @@ final class ActiveQueue {
     Claim.@Nullable Loan lend(QueueWorker worker, int most, boolean mayGoAlone) {
         PieceView piece = refresh();
         if (piece == null
-                || (deliveries.readyCount() == 0 && deliveries.nextOffset() >= piece.nextOffset())
+                || (deliveries.readyCount() == 0 && deliveries.nextOffset() >= visibleEnd(piece))
                 || led.drains.holds(piece.id())) {
             return null;
         }
@@ -99,10 +99,24 @@ final class ActiveQueue {
                 most,
                 mayGoAlone,
                 room(),
-                piece.nextOffset(),
+                visibleEnd(piece),
                 piece.piece().gaps());
         account();
-        return lease.count() == 0 ? null : new Claim.Loan(route, led.row().epoch(), lease, bytesPerOffset(piece));
+        return lease.count() == 0
+                ? null
+                : new Claim.Loan(
+                        route,
+                        led.row().epoch(),
+                        lease,
+                        bytesPerOffset(piece),
+                        deliveries.settings().readsCommitted());
+    }
+
+    /** Where the messages that it may deliver end. */
+    long visibleEnd(PieceView piece) {
+        return deliveries.settings().readsCommitted()
+                ? led.node.context.partitions().stableOffset(route)
+                : piece.nextOffset();
     }
 
     private static int bytesPerOffset(PieceView piece) {

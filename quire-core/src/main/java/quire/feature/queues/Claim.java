@@ -12,7 +12,7 @@ public final class Claim {
      * @param epoch of the leadership that gave it
      * @param bytesPerOffset a guess, for sizing reads
      */
-    public record Loan(Route route, int epoch, Lease lease, int bytesPerOffset) {}
+    public record Loan(Route route, int epoch, Lease lease, int bytesPerOffset, boolean readsCommitted) {}
 
     /**
      * @param moment each loan's leadership must be shown to have lasted until this {@link quire.spi.ReadBarrier#moment}

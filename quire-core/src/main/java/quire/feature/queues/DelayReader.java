@@ -1,9 +1,11 @@
 package quire.feature.queues;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.DelaySweep;
 import quire.feature.queues.delivery.Timestamps;
 import quire.model.Ticks;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
 import quire.spi.PieceView;
 
@@ -39,11 +41,12 @@ final class DelayReader {
             return;
         }
         long nowMillis = queue.led.nowMillis();
+        long end = queue.visibleEnd(piece);
         QueueHost host = node.host;
         Topic topic = node.catalog().topicOfPartition(queue.route.partitionId());
         if (host == null || topic == null || nowMillis < restsUntilMillis) {
             queue.wakeIn(Math.max(0, restsUntilMillis - nowMillis));
-        } else if (sweep.nextStep(piece.piece().gaps().skipBack(piece.nextOffset()), host.wallMillis(), nowMillis)
+        } else if (sweep.nextStep(piece.piece().gaps().skipBack(end), host.wallMillis(), nowMillis)
                 instanceof DelaySweep.Step step) {
             isReading = true;
             node.sweeps.add(
@@ -54,11 +57,16 @@ final class DelayReader {
                                     queue.route,
                                     step.offset(),
                                     READ_BYTES,
-                                    batches -> host.timestampsOf(queue.route.partitionId(), batches, step.offset()))
+                                    batches -> host.timestampsOf(
+                                            queue.route.partitionId(), before(end, batches), step.offset()))
                             .whenComplete((timestamps, _) -> finish(host, step, timestamps)));
         } else if (!queue.deliveries.delays().isEmpty()) {
             queue.wakeIn(Math.clamp(sweep.restMillis(host.wallMillis()), 0, MAX_REST_MILLIS));
         }
+    }
+
+    private static List<BatchBytes> before(long end, List<BatchBytes> batches) {
+        return batches.stream().takeWhile(batch -> batch.baseOffset() < end).toList();
     }
 
     private void finish(QueueHost host, DelaySweep.Step step, @Nullable Timestamps timestamps) {

@@ -86,7 +86,7 @@ public final class UsageLedger implements JournalStateMachine {
     /** Groups' records and archives of producers have no payer. */
     @Override
     public void applyBatch(Entry entry, long pieceId, BatchBytes header, int sizeBytes) {
-        if (pieces.get(pieceId) instanceof Total total) {
+        if (pieces.get(pieceId) instanceof Total total && !header.isMarker()) {
             total.add(sizeBytes, 0, 0);
         }
     }

@@ -41,6 +41,10 @@ public record BatchBytes(byte[] array) {
     /** The most that a topic may allow. */
     public static final int MAX_BYTES = (8 << 20) + 1024;
 
+    static final int TRANSACTIONAL = 0x10;
+    static final int CONTROL = 0x20;
+    private static final int FLAGS_AT = 22;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
@@ -60,6 +64,20 @@ public record BatchBytes(byte[] array) {
 
     public int leaderEpoch() {
         return (int) INT.get(array, 12);
+    }
+
+    /** True of a {@linkplain #isMarker marker} too. */
+    public boolean isTransactional() {
+        return (array[FLAGS_AT] & TRANSACTIONAL) != 0;
+    }
+
+    /** See {@link Marker}. */
+    public boolean isMarker() {
+        return (array[FLAGS_AT] & CONTROL) != 0;
+    }
+
+    public long endOffset() {
+        return baseOffset() + recordCount();
     }
 
     public int recordCount() {

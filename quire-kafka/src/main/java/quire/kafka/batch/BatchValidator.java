@@ -25,7 +25,8 @@ public final class BatchValidator {
     static final int MAX_TIMESTAMP_AT = 35;
     private static final int RECORD_COUNT_AT = 57;
     static final int LOG_APPEND_TIME = 0x08;
-    private static final int TRANSACTIONAL_OR_CONTROL = 0x30;
+    static final int TRANSACTIONAL = 0x10;
+    private static final int CONTROL = 0x20;
     private static final int DELETE_HORIZON = 0x40;
 
     /** What a topic's rules must know of a batch's records. A range of timestamps is empty if no record has one. */
@@ -64,7 +65,8 @@ public final class BatchValidator {
             throw new CorruptRecordException("The batch's checksum doesn't match its bytes.");
         }
         checkAttributes(header.getShort(ATTRIBUTES_AT));
-        if (new BatchBytes(batch).producerId() != RecordBatch.NO_PRODUCER_ID
+        if ((new BatchBytes(batch).producerId() != RecordBatch.NO_PRODUCER_ID
+                        || new BatchBytes(batch).isTransactional())
                 && (new BatchBytes(batch).producerId() < 0
                         || new BatchBytes(batch).producerEpoch() < 0
                         || new BatchBytes(batch).baseSequence() < 0)) {
@@ -105,8 +107,8 @@ public final class BatchValidator {
     }
 
     private static void checkAttributes(int attributes) {
-        if ((attributes & TRANSACTIONAL_OR_CONTROL) != 0) {
-            throw new InvalidRecordException("Quire does not support transactions.");
+        if ((attributes & CONTROL) != 0) {
+            throw new InvalidRecordException("A producer may not write control records.");
         }
         if ((attributes & DELETE_HORIZON) != 0) {
             throw new InvalidRecordException("A producer may not set a delete horizon.");

@@ -88,6 +88,7 @@ final class CleanedBatchBuilder implements BatchFormat.Builder {
         close();
         requireStorable();
         byte[] array = Arrays.copyOf(bytes.buffer().array(), bytes.position());
+        array[RecordScanner.CODEC_AT] &= (byte) ~BatchValidator.TRANSACTIONAL;
         ByteBuffer.wrap(array)
                 .putLong(baseOffset)
                 .putInt(array.length - BatchValidator.LENGTH_ENDS_AT)

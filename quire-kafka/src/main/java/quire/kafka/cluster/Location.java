@@ -31,6 +31,10 @@ public sealed interface Location {
         public long nextOffset() {
             return journal.nextOffset(pieceId());
         }
+
+        public long stableOffset() {
+            return journal.stableOffset(pieceId());
+        }
     }
 
     /**

@@ -18,11 +18,13 @@ public record QueueSettings(
         int maxBackoffMillis,
         boolean delaysDelivery,
         String deadLetterTopic,
-        boolean hasShortNames) {
+        boolean hasShortNames,
+        boolean readsCommitted) {
     public static final String LOCK_MS = "share.record.lock.duration.ms";
     public static final String MAX_DELIVERIES = "share.delivery.count.limit";
     public static final String MAX_LOCKS = "share.partition.max.record.locks";
     public static final String RENEWAL = "share.renew.acknowledge.enable";
+    public static final String ISOLATION = "share.isolation.level";
     public static final String BACKOFF_MS = "share.redelivery.backoff.ms";
     public static final String MAX_BACKOFF_MS = "share.redelivery.backoff.max.ms";
     public static final String DELAYS = "share.delayed.delivery.enable";
@@ -43,7 +45,8 @@ public record QueueSettings(
                 number(values, MAX_BACKOFF_MS, 60_000),
                 Boolean.parseBoolean(values.get(DELAYS)),
                 values.getOrDefault(DEAD_LETTER_TOPIC, ""),
-                Boolean.parseBoolean(values.get(SHORT_NAMES)));
+                Boolean.parseBoolean(values.get(SHORT_NAMES)),
+                "read_committed".equalsIgnoreCase(values.get(ISOLATION)));
     }
 
     public static int lockMillisIn(Map<String, String> values) {

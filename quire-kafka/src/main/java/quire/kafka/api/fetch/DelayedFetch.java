@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.PartitionLocator;
@@ -54,6 +55,7 @@ final class DelayedFetch implements Runnable {
     private final int maxWaitMillis;
     private final int maxBytes;
     private final boolean full;
+    private final boolean readsCommitted;
     private final LongPollTimers.Alarm deadline = new LongPollTimers.Alarm(this::expire);
 
     /** Nothing tells a cursor that the partition which it waits for won't come, and it may begin to wait at any time. */
@@ -94,6 +96,7 @@ final class DelayedFetch implements Runnable {
         immediate = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
         maxBytes = request.maxBytes();
         this.full = full;
+        readsCommitted = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     }
 
     void start(boolean isInDebt) {
@@ -175,7 +178,10 @@ final class DelayedFetch implements Runnable {
     private FetchResponseBuilder draft() {
         if (draft == null) {
             draft = new FetchResponseBuilder(
-                    session, new FetchRecordCollector(loop, exchange.replies(), exchange.allowance(), maxBytes), full);
+                    session,
+                    new FetchRecordCollector(loop, exchange.replies(), exchange.allowance(), maxBytes),
+                    full,
+                    readsCommitted);
         }
         return draft;
     }
@@ -287,6 +293,9 @@ final class DelayedFetch implements Runnable {
         LeadershipWait wait = session.directory.broker().barrier().leadershipSince(arrival, loop);
         draft.requireLeaderships(wait);
         CompletableFuture<Void> settled = wait.await();
+        if (readsCommitted && draft.findAborts() instanceof CompletableFuture<?> search) {
+            settled = CompletableFuture.allOf(settled, search);
+        }
         if (settled.isDone()) {
             answer();
         } else {

@@ -24,6 +24,7 @@ final class FetchCursor {
     long toldStartOffset = NEVER_TOLD;
 
     long toldNextOffset = NEVER_TOLD;
+    long toldStableOffset = NEVER_TOLD;
 
     /** The last full fetch that listed it. */
     int generation;

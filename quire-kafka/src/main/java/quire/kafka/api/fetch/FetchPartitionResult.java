@@ -4,19 +4,19 @@ import io.netty.buffer.ByteBuf;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
+import quire.kafka.batch.StoredBatch;
 import quire.kafka.cluster.Location;
 import quire.kafka.net.PooledRecords;
 
 /** What one reply will say of one partition. */
 final class FetchPartitionResult {
-    private static final int LENGTH_AT = 8;
-    private static final int LENGTH_ENDS_AT = 12;
-    private static final int LAST_OFFSET_DELTA_AT = 23;
 
     final FetchCursor cursor;
+    private final boolean readsCommitted;
     Errors error = Errors.NONE;
     long startOffset = -1;
     long nextOffset = -1;
+    long stableOffset = -1;
     /** Where the records gathered so far end. */
     long readOffset;
 
@@ -39,7 +39,12 @@ final class FetchPartitionResult {
     @Nullable
     PooledRecords records;
 
-    FetchPartitionResult(FetchCursor cursor) {
+    /** Null unless the consumer reads only what is committed, and a transaction wrote some of the records. */
+    @Nullable
+    TransactionalRecords transactions;
+
+    FetchPartitionResult(FetchCursor cursor, boolean readsCommitted) {
+        this.readsCommitted = readsCommitted;
         this.cursor = cursor;
         readOffset = cursor.offset;
     }
@@ -52,10 +57,32 @@ final class FetchPartitionResult {
         return records == null ? 0 : records.sizeInBytes();
     }
 
+    /** Where the records that this consumer may have end. */
+    long visibleEnd() {
+        return readsCommitted ? stableOffset : nextOffset;
+    }
+
+    /** Cuts off the batches that this reply may not have. */
+    void cutToVisible(ByteBuf batches) {
+        if (!readsCommitted) {
+            return;
+        }
+        // An abort's marker may have been lost in a gap, and the consumer would go on dropping its producer's records.
+        long end = transactions != null && batches.getLong(0) > readOffset ? readOffset : stableOffset;
+        StoredBatch.cutAt(batches, end);
+    }
+
     /** Takes over a buffer of whole batches. */
     void add(ByteBuf batches) {
-        for (int at = 0; at < batches.writerIndex(); at += LENGTH_ENDS_AT + batches.getInt(at + LENGTH_AT)) {
-            readOffset = batches.getLong(at) + batches.getInt(at + LAST_OFFSET_DELTA_AT) + 1;
+        for (int at = 0; at < batches.writerIndex(); at += StoredBatch.sizeAt(batches, at)) {
+            var batch = new StoredBatch(batches, at);
+            if (readsCommitted && batch.isTransactional() && transactions == null) {
+                transactions = new TransactionalRecords(Math.max(readOffset, batch.baseOffset()));
+            }
+            if (transactions != null) {
+                transactions.note(batch.producerId(), batch.baseOffset());
+            }
+            readOffset = batch.endOffset();
         }
         // More may have been committed since the partition's end was read, and no record may lie beyond that end.
         nextOffset = Math.max(nextOffset, readOffset);
@@ -66,6 +93,7 @@ final class FetchPartitionResult {
     }
 
     void discardRecords() {
+        transactions = null;
         if (records != null) {
             records.release();
             records = null;

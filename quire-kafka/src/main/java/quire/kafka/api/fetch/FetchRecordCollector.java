@@ -252,9 +252,10 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     }
 
     private void add(FetchPartitionResult portion, Location.Here location, ByteBuf batches, int room) {
+        portion.cutToVisible(batches);
         int bytes = batches.readableBytes();
         boolean unaffordable = !memory.affords(sizeBytes + bytes);
-        if (unaffordable || (bytes > room && sizeBytes > 0)) {
+        if (unaffordable || bytes == 0 || (bytes > room && sizeBytes > 0)) {
             batches.release();
             outOfMemory |= unaffordable;
             leftSomeBehind = true;
@@ -264,7 +265,7 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
         allowance.oweForRead(location.topic(), bytes);
         sizeBytes += bytes;
         memory.add(bytes);
-        leftSomeBehind |= portion.readOffset < portion.nextOffset || room() <= 0;
+        leftSomeBehind |= portion.readOffset < portion.visibleEnd() || room() <= 0;
     }
 
     private int room() {

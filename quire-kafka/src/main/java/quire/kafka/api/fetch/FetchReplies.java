@@ -46,13 +46,14 @@ final class FetchReplies {
 
     private static PartitionData describe(FetchPartitionResult portion, short version) {
         boolean tooOld = portion.error == Errors.KAFKA_STORAGE_ERROR && version < FIRST_VERSION_WITH_STORAGE_ERROR;
-        return new PartitionData()
+        PartitionData data = new PartitionData()
                 .setPartitionIndex(portion.cursor.partition.index())
                 .setErrorCode((tooOld ? Errors.NOT_LEADER_OR_FOLLOWER : portion.error).code())
                 .setHighWatermark(portion.nextOffset)
-                .setLastStableOffset(portion.nextOffset)
+                .setLastStableOffset(portion.stableOffset)
                 .setLogStartOffset(portion.startOffset)
                 .setRecords(portion.records == null ? MemoryRecords.EMPTY : portion.records);
+        return portion.transactions == null ? data : data.setAbortedTransactions(portion.transactions.aborted());
     }
 
     private static void addHint(

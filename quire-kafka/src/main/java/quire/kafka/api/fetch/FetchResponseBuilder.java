@@ -26,6 +26,7 @@ final class FetchResponseBuilder {
 
     private final FetchSession session;
     private final boolean full;
+    private final boolean readsCommitted;
     private final List<FetchPartitionResult> portions = new ArrayList<>(1);
     /** Those whose partition seems unknown, or whose offset seems out of range. */
     private final List<FetchPartitionResult> doubtful = new ArrayList<>(0);
@@ -36,10 +37,11 @@ final class FetchResponseBuilder {
     private boolean hasWaitedForEarlyCursors;
 
     /** @param full whether the reply must list every partition, rather than only those with news */
-    FetchResponseBuilder(FetchSession session, FetchRecordCollector harvest, boolean full) {
+    FetchResponseBuilder(FetchSession session, FetchRecordCollector harvest, boolean full, boolean readsCommitted) {
         this.session = session;
         this.harvest = harvest;
         this.full = full;
+        this.readsCommitted = readsCommitted;
     }
 
     boolean refusesAny() {
@@ -117,9 +119,13 @@ final class FetchResponseBuilder {
         session.watches.attach(cursor, here.route()).arm();
         // If the leadership or the topic has changed since it was located, that news is still in the mailbox.
         long start = here.startOffset();
+        long stable = here.stableOffset();
         long next = here.nextOffset();
-        boolean isAtEnd = cursor.offset >= next && !isBeyondEnd(cursor.offset, here, next);
-        boolean noNews = isAtEnd && next == cursor.toldNextOffset && start == cursor.toldStartOffset;
+        boolean isAtEnd = cursor.offset >= (readsCommitted ? stable : next) && !isBeyondEnd(cursor.offset, here, next);
+        boolean noNews = isAtEnd
+                && next == cursor.toldNextOffset
+                && start == cursor.toldStartOffset
+                && stable == cursor.toldStableOffset;
         boolean needsCheck = cursor.lastFetchedEpoch >= 0 && cursor.checkedInEpoch != here.epoch();
         if (noNews && !full && cursor.portion == null && !needsCheck) {
             return;
@@ -134,6 +140,7 @@ final class FetchResponseBuilder {
         portion.source = here;
         portion.startOffset = start;
         portion.nextOffset = next;
+        portion.stableOffset = stable;
         portion.isAtEnd = isAtEnd;
         if (cursor.offset < start) {
             // Any that it has were gathered before the deletion, perhaps in a leadership that nobody will now confirm.
@@ -144,7 +151,7 @@ final class FetchResponseBuilder {
             checks.add(portion, here);
         } else if (cursor.offset < start || isBeyondEnd(portion.readOffset, here, next)) {
             doubtful.add(portion);
-        } else if (portion.readOffset < next) {
+        } else if (portion.readOffset < portion.visibleEnd()) {
             harvest.gather(portion, here);
         }
     }
@@ -158,7 +165,7 @@ final class FetchResponseBuilder {
 
     private FetchPartitionResult portionOf(FetchCursor cursor) {
         if (cursor.portion == null) {
-            cursor.portion = new FetchPartitionResult(cursor);
+            cursor.portion = new FetchPartitionResult(cursor, readsCommitted);
             portions.add(cursor.portion);
         }
         return cursor.portion;
@@ -219,6 +226,30 @@ final class FetchResponseBuilder {
         }
     }
 
+    /** Nothing may be examined after this. Returns null unless the reply must wait, which is rare. The wait never fails. */
+    @Nullable
+    CompletableFuture<?> findAborts() {
+        CompletableFuture<?> all = null;
+        for (FetchPartitionResult portion : portions) {
+            if (portion.transactions != null && portion.source instanceof Location.Here here) {
+                var search = portion.transactions.findAborts(here, portion.readOffset);
+                if (!search.isDone()) {
+                    all = all == null ? search : CompletableFuture.allOf(all, search);
+                }
+            }
+        }
+        return all == null ? null : all.handle((_, _) -> true);
+    }
+
+    /** Clients retry, and keep their place. */
+    private void refuseWhereAbortsAreUnknown() {
+        for (FetchPartitionResult portion : portions) {
+            if (portion.transactions != null && !portion.transactions.areAbortsKnown()) {
+                fail(portion, Errors.KAFKA_STORAGE_ERROR);
+            }
+        }
+    }
+
     /** Nothing may be examined after this. Unless the wait is over at once, {@link #refuseUnconfirmed} comes when it is. */
     void requireLeaderships(LeadershipWait wait) {
         for (FetchPartitionResult portion : portions) {
@@ -243,11 +274,13 @@ final class FetchResponseBuilder {
         portion.discardRecords();
         portion.startOffset = -1;
         portion.nextOffset = -1;
+        portion.stableOffset = -1;
         refusesAny = true;
     }
 
     /** Words the reply, which takes the records over, and readies the cursors for the next fetch. */
     FetchResponseData finish(InFlightRequest exchange, int sessionId) {
+        refuseWhereAbortsAreUnknown();
         putOffEarlyCursors();
         if (servesAny()) {
             exchange.noteServed();
@@ -299,6 +332,7 @@ final class FetchResponseBuilder {
             FetchCursor cursor = portion.cursor;
             cursor.toldStartOffset = portion.startOffset;
             cursor.toldNextOffset = portion.nextOffset;
+            cursor.toldStableOffset = portion.stableOffset;
             if (portion.records == null && !portion.isRefused() && !portion.isAtEnd) {
                 cursor.timesPassedOver += harvest.isStarved() ? 0 : 1;
                 session.enqueue(cursor);

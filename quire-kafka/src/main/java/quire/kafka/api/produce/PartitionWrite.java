@@ -181,6 +181,13 @@ final class PartitionWrite implements Consumer<AppendResult> {
             answer.setErrorMessage("The tenant has stored all that its quota allows.");
         } else if (result.outcome() == Outcome.SUSPENDED) {
             answer.setErrorMessage("An operator has suspended the tenant.");
+        } else if (result.outcome() == Outcome.INVALID_TRANSACTION_STATE) {
+            answer.setErrorMessage(
+                    "The partition isn't in an open transaction, or the batch reuses a sequence number.");
+        } else if (result.outcome() == Outcome.TRANSACTION_TOO_LARGE) {
+            answer.setErrorMessage("The transaction has all the partitions that it may have.");
+        } else if (result.outcome() == Outcome.TOO_MANY_TRANSACTIONS) {
+            answer.setErrorMessage("The partition, or its tenant, has too many open transactions.");
         } else if (result.isEarly()) {
             answer.setErrorMessage("An earlier batch may be missing. Send again from the oldest unanswered one.");
         }
@@ -232,10 +239,10 @@ final class PartitionWrite implements Consumer<AppendResult> {
             case OK -> Errors.NONE;
             case ALREADY_STORED -> Errors.DUPLICATE_SEQUENCE_NUMBER;
             case NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
-            case UNAVAILABLE -> Errors.NOT_ENOUGH_REPLICAS;
+            case UNAVAILABLE, TOO_MANY_TRANSACTIONS -> Errors.NOT_ENOUGH_REPLICAS;
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-            case OVER_QUOTA, SUSPENDED -> Errors.POLICY_VIOLATION;
+            case OVER_QUOTA, SUSPENDED, TRANSACTION_TOO_LARGE -> Errors.POLICY_VIOLATION;
             // The name may be another topic's by now. The client finds out when it asks for the leader.
             case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.NOT_LEADER_OR_FOLLOWER;
             case OUT_OF_ORDER_SEQUENCE ->
@@ -243,6 +250,8 @@ final class PartitionWrite implements Consumer<AppendResult> {
                         ? Errors.NOT_ENOUGH_REPLICAS
                         : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
             case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+            case INVALID_TRANSACTION_STATE -> Errors.INVALID_TXN_STATE;
+            case UNKNOWN_TRANSACTIONAL_ID -> Errors.INVALID_PRODUCER_ID_MAPPING;
             case UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
         };
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.RetryContext;
@@ -44,12 +46,14 @@ final class ProduceCall {
     private static final int SENT_ON_LOOP_BYTES = 2 << 20;
 
     private static final int ORIGINAL_WAIT_MILLIS = 2000;
+    private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
     private final InFlightRequest exchange;
     private final PartitionLocator directory;
     private final ProducerSession session;
     private final boolean wantsReply;
     private final int timeoutMillis;
+    private final RetryContext.@Nullable Transaction transaction;
     private final ProduceResponseData response = new ProduceResponseData();
     private final List<PartitionWrite> writes = new ArrayList<>(1);
     /** One for each append, and one for the loop until it has made them all. */
@@ -68,6 +72,9 @@ final class ProduceCall {
         wantsReply = request.acks() != 0;
         // A producer that reads no replies would never learn that it has been refused.
         timeoutMillis = wantsReply ? request.timeoutMs() : Integer.MAX_VALUE;
+        transaction = request.transactionalId() instanceof String id
+                ? new RetryContext.Transaction(id, exchange.version() >= FIRST_VERSION_THAT_ADDS_PARTITIONS)
+                : null;
         for (var topic : request.topicData()) {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
             response.responses().add(answers);
@@ -212,9 +219,11 @@ final class ProduceCall {
 
     private boolean tryAppend(PartitionWrite write, BatchBytes batch, Topic topic, @Nullable Boolean synced) {
         BatchRules rules = BatchRules.of(topic);
-        ApiException objection = rules.objectionTo(batch.length(), write.contents, System.currentTimeMillis());
+        ApiException objection = batch.isTransactional() && !mayUseTransactionalId()
+                ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception()
+                : rules.objectionTo(batch.length(), write.contents, System.currentTimeMillis());
         if (objection != null && synced == null) {
-            // No client retries this refusal, and the topic's settings may just have changed.
+            // No client retries this refusal, and the topic's settings or the login's rights may just have changed.
             awaitSync();
             return false;
         } else if (objection != null) {
@@ -230,6 +239,11 @@ final class ProduceCall {
             append(write, batch, topic, rules);
         }
         return true;
+    }
+
+    private boolean mayUseTransactionalId() {
+        return transaction != null
+                && directory.caller().may(AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, transaction.id());
     }
 
     private void awaitSync() {
@@ -263,7 +277,8 @@ final class ProduceCall {
                     write.retryStyle(writes.size() == 1),
                     timeoutMillis,
                     session.connectionFor(exchange, write.client),
-                    wantsReply);
+                    wantsReply,
+                    transaction);
             directory.broker().produce(topic, write.partition.index(), batch, retry, write);
         }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -106,8 +107,13 @@ public record ListOffsetsApi(PartitionLocator directory) {
                 } else if (!mayAsk(time, context.version())) {
                     answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
                 } else {
+                    long visibleEnd = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id()
+                            ? here.stableOffset()
+                            : Long.MAX_VALUE;
                     PartitionLookups.Slot<Listed> slot = new PartitionLookups.Slot<>(
-                            here, listed -> fill(answer, listed, context.version()), answer::setErrorCode);
+                            here,
+                            listed -> fill(answer, visiblePart(listed, time, visibleEnd), context.version()),
+                            answer::setErrorCode);
                     lookUp(time, slot, lookups);
                 }
             }
@@ -138,6 +144,17 @@ public record ListOffsetsApi(PartitionLocator directory) {
             // The rest ask about Kafka's remote storage, which no topic here has enabled.
             lookups.answer(slot, Listed.NOTHING);
         }
+    }
+
+    /** To a consumer that reads only what is committed, the partition ends at its stable offset. */
+    private static Listed visiblePart(Listed listed, long time, long visibleEnd) {
+        if (listed.offset() < visibleEnd) {
+            return listed;
+        }
+        if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            return Listed.untimed(visibleEnd, listed.epoch());
+        }
+        return time >= 0 || time == ListOffsetsRequest.MAX_TIMESTAMP ? Listed.NOTHING : listed;
     }
 
     private static Listed endOf(Location.Here here) {

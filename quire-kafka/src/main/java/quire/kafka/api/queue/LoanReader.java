@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.entry.Aborts;
 import quire.model.entry.CommittedBatch;
 
 /**
@@ -138,8 +140,9 @@ final class LoanReader implements IntFunction<ByteBuffer> {
 
     /** Takes the buffer over. Returns false if the reading goes on later. */
     private boolean take(LoanRecords loan, long offset, ByteBuf batches) {
+        loan.cutToVisible(batches);
         int bytes = batches.readableBytes();
-        if (!memory.affords(sizeBytes + bytes) || (sizeBytes > 0 && bytes > maxBytes - sizeBytes)) {
+        if (bytes == 0 || !memory.affords(sizeBytes + bytes) || (sizeBytes > 0 && bytes > maxBytes - sizeBytes)) {
             batches.release();
             return giveUpOnFirst();
         }
@@ -151,13 +154,15 @@ final class LoanReader implements IntFunction<ByteBuffer> {
             sizeBytes += loan.sizeBytes() - before;
             call.allowance().oweForRead(loan.here.topic(), loan.sizeBytes() - before);
         };
-        if (!loan.needsParsing(batches)) {
-            loan.take(offset, batches);
+        CompletableFuture<Aborts> search = loan.findAborts(offset, batches);
+        if (search.state() == Future.State.SUCCESS && !loan.needsParsing(batches)) {
+            loan.take(offset, batches, search.resultNow());
             finish.run();
             return true;
         }
-        var _ = CompletableFuture.runAsync(
-                        () -> loan.take(offset, batches), call.context().background())
+        var _ = search.thenAcceptAsync(
+                        aborts -> loan.take(offset, batches, aborts),
+                        call.context().background())
                 .whenComplete((_, failure) -> call.loop().execute(() -> {
                     loan.hasFailed = failure != null;
                     wasHeldBack |= loan.hasFailed;

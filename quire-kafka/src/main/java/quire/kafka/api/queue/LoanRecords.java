@@ -5,16 +5,19 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueWorker;
 import quire.feature.queues.state.OffsetMap;
+import quire.kafka.batch.StoredBatch;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.PooledRecords;
 import quire.model.OffsetGaps;
+import quire.model.entry.Aborts;
 
 /** The batches that hold one loan's messages, gathered a read at a time. One thread has it at a time. */
 final class LoanRecords {
@@ -60,6 +63,27 @@ final class LoanRecords {
         return run.count() * bytesPerOffset;
     }
 
+    /** Cuts off the batches of open transactions, which may have been lent before the group's isolation level was changed. */
+    void cutToVisible(ByteBuf batches) {
+        if (loan.readsCommitted()) {
+            StoredBatch.cutAt(batches, here.stableOffset());
+        }
+    }
+
+    /** Those that must not be delivered, among the batches that a read at this offset gave. */
+    CompletableFuture<Aborts> findAborts(long offset, ByteBuf batches) {
+        long from = Long.MAX_VALUE;
+        long to = offset;
+        for (int at = 0; loan.readsCommitted() && at < batches.writerIndex(); at += StoredBatch.sizeAt(batches, at)) {
+            var batch = new StoredBatch(batches, at);
+            from = batch.isTransactional() ? Math.min(from, Math.max(offset, batch.baseOffset())) : from;
+            to = batch.endOffset();
+        }
+        return from < to
+                ? here.journal().findAborts(here.topic(), here.route(), from, to)
+                : CompletableFuture.completedFuture(Aborts.NONE);
+    }
+
     /** Whether {@link #take} would have to go through a batch's messages, which may be too long a job for an event loop. */
     boolean needsParsing(ByteBuf batches) {
         for (int at = 0; at < batches.writerIndex(); at += StoredBatch.sizeAt(batches, at)) {
@@ -71,7 +95,7 @@ final class LoanRecords {
     }
 
     private boolean needsCutting(StoredBatch batch) {
-        if (batch.isDense() && batch.sizeBytes() < LARGE_BATCH_BYTES) {
+        if (batch.isControl() || (batch.isDense() && batch.sizeBytes() < LARGE_BATCH_BYTES)) {
             return false;
         }
         long wanted = countLent(batch.baseOffset(), batch.endOffset());
@@ -89,13 +113,14 @@ final class LoanRecords {
     }
 
     /** Keeps what it needs of the batches that a read at this offset gave. The caller still releases the buffer. */
-    void take(long offset, ByteBuf batches) {
+    void take(long offset, ByteBuf batches, Aborts aborts) {
         readOffset = offset;
         int keptFrom = 0;
         int at = 0;
         while (at < batches.writerIndex() && lent.firstAfter(readOffset) != null) {
             var batch = new StoredBatch(batches, at);
-            noteEmpty(readOffset, batch.baseOffset());
+            boolean isHidden = batch.isControl() || (batch.isTransactional() && aborts.cover(batch.header()));
+            noteEmpty(readOffset, isHidden ? batch.endOffset() : batch.baseOffset());
             boolean isCut = needsCutting(batch);
             if (isCut || countLent(batch.baseOffset(), batch.endOffset()) == 0) {
                 keep(batches, keptFrom, at);

@@ -1,4 +1,4 @@
-package quire.kafka.api.queue;
+package quire.kafka.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,7 @@
-package quire.kafka.api.queue;
+package quire.kafka.batch;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.util.function.LongUnaryOperator;
 import org.apache.kafka.common.compress.Compression;
@@ -13,42 +14,66 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
+import quire.model.entry.BatchBytes;
 
 /** A batch that lies in a buffer. {@link quire.model.entry.BatchBytes} draws its header. */
-record StoredBatch(ByteBuf buffer, int at) {
-    static final long NO_MORE = Long.MAX_VALUE;
+public record StoredBatch(ByteBuf buffer, int at) {
+    public static final long NO_MORE = Long.MAX_VALUE;
 
     private static final int ATTRIBUTES_AT = 21;
+    private static final int PRODUCER_ID_AT = 43;
+    private static final int TRANSACTIONAL_FLAG = 0x10;
     private static final int CONTROL_FLAG = 0x20;
 
-    interface Gaps {
+    public interface Gaps {
         void note(long from, long to);
     }
 
-    static int sizeAt(ByteBuf buffer, int at) {
+    public static int sizeAt(ByteBuf buffer, int at) {
         return Records.LOG_OVERHEAD + buffer.getInt(at + Records.SIZE_OFFSET);
     }
 
-    int sizeBytes() {
+    /** Ends a buffer of whole batches before the first that begins at an offset or later. */
+    public static void cutAt(ByteBuf batches, long offset) {
+        int at = 0;
+        while (at < batches.writerIndex() && batches.getLong(at) < offset) {
+            at += sizeAt(batches, at);
+        }
+        batches.writerIndex(at);
+    }
+
+    public int sizeBytes() {
         return sizeAt(buffer, at);
     }
 
-    long baseOffset() {
+    public long baseOffset() {
         return buffer.getLong(at);
     }
 
-    long endOffset() {
+    public long endOffset() {
         return baseOffset() + buffer.getInt(at + DefaultRecordBatch.LAST_OFFSET_DELTA_OFFSET) + 1;
     }
 
-    private boolean isControl() {
+    /** Whether it holds a transaction's messages. */
+    public boolean isTransactional() {
+        return (buffer.getShort(at + ATTRIBUTES_AT) & TRANSACTIONAL_FLAG) != 0 && !isControl();
+    }
+
+    public long producerId() {
+        return buffer.getLong(at + PRODUCER_ID_AT);
+    }
+
+    public BatchBytes header() {
+        return new BatchBytes(ByteBufUtil.getBytes(buffer, at, BatchBytes.HEADER_BYTES));
+    }
+
+    public boolean isControl() {
         return (buffer.getShort(at + ATTRIBUTES_AT) & CONTROL_FLAG) != 0;
     }
 
-    /** Whether each of its offsets holds a message. */
-    boolean isDense() {
-        return buffer.getInt(at + DefaultRecordBatch.RECORDS_COUNT_OFFSET) == endOffset() - baseOffset()
-                && !isControl();
+    /** Whether each of its offsets holds a record. */
+    public boolean isDense() {
+        return buffer.getInt(at + DefaultRecordBatch.RECORDS_COUNT_OFFSET) == endOffset() - baseOffset();
     }
 
     /**
@@ -57,7 +82,7 @@ record StoredBatch(ByteBuf buffer, int at) {
      * @param firstWanted gives the first wanted offset from a given one on, or {@link #NO_MORE}
      * @param gaps hears of the offsets that are found to hold no message
      */
-    ByteBuffer excerpt(LongUnaryOperator firstWanted, Gaps gaps) {
+    public ByteBuffer excerpt(LongUnaryOperator firstWanted, Gaps gaps) {
         MutableRecordBatch batch = MemoryRecords.readableRecords(buffer.nioBuffer(at, sizeBytes()))
                 .batches()
                 .iterator()
@@ -72,7 +97,7 @@ record StoredBatch(ByteBuf buffer, int at) {
                         batch.maxTimestamp(),
                         batch.partitionLeaderEpoch())) {
             for (long next = baseOffset(); firstWanted.applyAsLong(next) < endOffset(); ) {
-                Record message = !isControl() && messages.hasNext() ? messages.next() : null;
+                Record message = messages.hasNext() ? messages.next() : null;
                 long offset = message == null ? endOffset() : message.offset();
                 gaps.note(next, offset);
                 if (message != null && firstWanted.applyAsLong(offset) == offset) {

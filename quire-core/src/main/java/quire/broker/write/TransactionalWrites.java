@@ -1,0 +1,85 @@
+package quire.broker.write;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.broker.AppendResult;
+import quire.broker.RetryContext;
+import quire.broker.status.Telemetry;
+import quire.feature.producers.Sequencer;
+import quire.feature.transactions.partition.OpenTransaction;
+import quire.feature.transactions.partition.TransactionGate;
+import quire.feature.transactions.protocol.ProducerSession;
+import quire.model.Outcome;
+
+/** Sees that a transactional batch is stored only within an open transaction of its producer's, and acknowledged only if it is. */
+final class TransactionalWrites {
+    private final TransactionGate gate;
+    private final Sequencer sequencer;
+    private final Telemetry telemetry;
+
+    TransactionalWrites(TransactionGate gate, Sequencer sequencer, Telemetry telemetry) {
+        this.gate = gate;
+        this.sequencer = sequencer;
+        this.telemetry = telemetry;
+    }
+
+    /** Returns false if the write's transaction is open in its partition already. Otherwise it has taken the write over. */
+    boolean holdUntilOpen(ProducedBatch write, Consumer<ProducedBatch> submitAgain) {
+        TransactionGate.Applicant applicant = applicantOf(write);
+        if (gate.openFor(write.pieceId(), applicant.producer()) != null && !gate.isHolding(applicant, write.route())) {
+            return false;
+        }
+        gate.hold(applicant, write.route(), new TransactionGate.HeldWrite() {
+            @Override
+            public void resume() {
+                submitAgain.accept(write);
+            }
+
+            @Override
+            public void refuse(Outcome outcome) {
+                write.refuse(outcome, telemetry);
+            }
+        });
+        return true;
+    }
+
+    /** It is the write's turn. Returns the write that is to be judged in its place, or null if it has been refused. */
+    @Nullable
+    ProducedBatch admit(ProducedBatch write) {
+        if (!(openFor(write) instanceof OpenTransaction open)) {
+            // The transaction ended while the write waited. The retry will be told why by the coordinator.
+            write.refuse(Outcome.UNAVAILABLE, telemetry);
+            return null;
+        }
+        // A repeat of a batch from an earlier transaction isn't part of this one, and that one may have been aborted.
+        return write.answeredTo(result -> write.done()
+                .accept(
+                        result.outcome() == Outcome.OK && result.baseOffset() < open.firstOffset()
+                                ? AppendResult.refused(Outcome.INVALID_TRANSACTION_STATE)
+                                        .afterSearching(result.searchedBytes())
+                                : result));
+    }
+
+    /** A client that reuses sequences thinks that the earlier batch wasn't stored, so it must not commit both. */
+    boolean reusesSequence(ProducedBatch write) {
+        return openFor(write) instanceof OpenTransaction open
+                && sequencer.goesBackSince(open.firstOffset(), write.pieceId(), write.batch());
+    }
+
+    private @Nullable OpenTransaction openFor(ProducedBatch write) {
+        return gate.openFor(write.pieceId(), applicantOf(write).producer());
+    }
+
+    private static TransactionGate.Applicant applicantOf(ProducedBatch write) {
+        RetryContext.Transaction transaction =
+                Objects.requireNonNull(write.retry().transaction());
+        return new TransactionGate.Applicant(
+                write.topic().tenant(),
+                new ProducerSession(
+                        transaction.id(),
+                        write.batch().producerId(),
+                        write.batch().producerEpoch()),
+                transaction.addsPartitions());
+    }
+}

@@ -1,0 +1,104 @@
+package quire.feature.transactions.partition;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quire.model.codec.ByteReader;
+import quire.model.codec.ByteWriter;
+import quire.model.entry.Abort;
+
+/**
+ * A partition's aborted transactions, in bounded space. Most partitions list all that they retain. One that has too many lists the
+ * newest and the longest, and only knows where the rest lie. A reader finds those by their markers ({@link AbortScan}), which are
+ * never far from their batches, since they are the short ones. Immutable.
+ *
+ * @param listed in the order of their markers
+ */
+record AbortIndex(List<Abort> listed, Unlisted unlisted) {
+    static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE);
+
+    /**
+     * @param from the lowest of their first offsets
+     * @param to just after the last of their markers
+     * @param longest the greatest of their {@linkplain Abort#length lengths}
+     */
+    record Unlisted(long from, long to, long longest) {
+        static final Unlisted NONE = new Unlisted(Long.MAX_VALUE, 0, 0);
+
+        boolean overlaps(long start, long end) {
+            return start < to && end > from;
+        }
+
+        Unlisted with(Abort abort) {
+            return new Unlisted(
+                    Math.min(from, abort.firstOffset()),
+                    Math.max(to, abort.markerOffset() + 1),
+                    Math.max(longest, abort.length()));
+        }
+
+        void write(ByteWriter out) {
+            out.int64(from).int64(to).int64(longest);
+        }
+
+        static Unlisted read(ByteReader in) {
+            return new Unlisted(in.int64(), in.int64(), in.int64());
+        }
+    }
+
+    List<Abort> listedIn(long from, long to) {
+        List<Abort> found = new ArrayList<>(0);
+        for (int i = listed.size() - 1; i >= 0 && listed.get(i).markerOffset() >= from; i--) {
+            if (listed.get(i).overlaps(from, to)) {
+                found.add(listed.get(i));
+            }
+        }
+        return found;
+    }
+
+    AbortIndex with(Abort latest) {
+        return new AbortIndex(Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted);
+    }
+
+    /** Leaves room for another. A full list is halved, so that few aborts pay for sorting it. */
+    AbortIndex listingFewerThan(int most) {
+        if (listed.size() < most) {
+            return this;
+        }
+        int kept = most / 4;
+        Set<Abort> dropped = listed.subList(0, listed.size() - kept).stream()
+                .sorted(Comparator.comparingLong(Abort::length)
+                        .thenComparingLong(Abort::markerOffset)
+                        .reversed())
+                .skip(kept)
+                .collect(Collectors.toSet());
+        Unlisted wider = unlisted;
+        for (Abort abort : dropped) {
+            wider = wider.with(abort);
+        }
+        return new AbortIndex(
+                listed.stream().filter(abort -> !dropped.contains(abort)).toList(), wider);
+    }
+
+    /** Without those that lie wholly before an offset. */
+    AbortIndex from(long offset) {
+        boolean keepsAll = listed.isEmpty() || listed.getFirst().markerOffset() >= offset;
+        return new AbortIndex(
+                keepsAll
+                        ? listed
+                        : listed.stream()
+                                .filter(abort -> abort.markerOffset() >= offset)
+                                .toList(),
+                unlisted.to() > offset ? unlisted : Unlisted.NONE);
+    }
+
+    void write(ByteWriter out) {
+        out.structs(listed, Abort::write).struct(unlisted, Unlisted::write);
+    }
+
+    static AbortIndex read(ByteReader in) {
+        return new AbortIndex(in.structs(Abort::read), in.struct(Unlisted::read));
+    }
+}

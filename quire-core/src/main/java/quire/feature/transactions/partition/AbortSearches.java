@@ -1,0 +1,158 @@
+package quire.feature.transactions.partition;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quire.model.OffsetRange;
+import quire.model.Ticks;
+import quire.model.entry.Abort;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
+import quire.spi.JournalView;
+import quire.spi.NodeContext;
+import quire.spi.PieceView;
+
+/** Tells a node's readers which transactions were aborted, and keeps their {@link AbortScan}s between one read and the next. */
+final class AbortSearches {
+    private static final int READ_BYTES = 512 << 10;
+
+    /** A search that takes longer fails, since a fetch's other partitions wait for it. The next try goes on with its scan. */
+    private static final int PATIENCE_TICKS = Ticks.PER_SECOND;
+
+    private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
+    private static final int MAX_IDLE_SCANS = 1024;
+
+    /** About 10 MiB. */
+    private static final int MAX_IDLE_TRANSACTIONS = 200_000;
+
+    private static final class Search {
+        final JournalView state;
+        final Topic topic;
+        final Route route;
+        final OffsetRange range;
+        final AbortIndex index;
+        final CompletableFuture<Aborts> result = new CompletableFuture<>();
+
+        Search(JournalView state, Topic topic, Route route, OffsetRange range, AbortIndex index) {
+            this.state = state;
+            this.topic = topic;
+            this.route = route;
+            this.range = range;
+            this.index = index;
+        }
+    }
+
+    private final NodeContext node;
+
+    /** Each with the tick at which it ends. Their callers bound them. */
+    private final SequencedMap<Search, Long> running = new LinkedHashMap<>();
+
+    /** Each with the tick at which it is thrown away. */
+    private final SequencedMap<AbortScan, Long> idle = new LinkedHashMap<>();
+
+    private long tick;
+
+    AbortSearches(NodeContext node) {
+        this.node = node;
+    }
+
+    /** Any thread may call it. */
+    CompletableFuture<Aborts> find(JournalView state, Topic topic, Route route, long from, long to) {
+        var range = new OffsetRange(route.pieceId(), from, to);
+        // In this order: if the batches are still there afterwards, no trim or cleaning had taken their aborts from the
+        // index.
+        AbortIndex index = PartitionTransactions.of(state).row(route.pieceId()).aborts();
+        if (!isIntact(state, range)) {
+            return CompletableFuture.failedFuture(new IOException("the batches have gone since they were read"));
+        }
+        if (!index.unlisted().overlaps(from, to)) {
+            List<Abort> listed = index.listedIn(from, to);
+            return CompletableFuture.completedFuture(listed.isEmpty() ? Aborts.NONE : new Aborts(listed));
+        }
+        var search = new Search(state, topic, route, range, index);
+        node.engine().execute(() -> start(search));
+        return search.result;
+    }
+
+    private static boolean isIntact(JournalView state, OffsetRange range) {
+        return state.partition(range.partitionId()) instanceof PieceView piece
+                && piece.firstUncleanedOffset() <= range.from();
+    }
+
+    private void start(Search search) {
+        AbortScan scan = idle.keySet().stream()
+                .filter(each -> each.canAnswer(search.range))
+                .max(Comparator.comparingLong(AbortScan::position))
+                .orElseGet(() -> new AbortScan(search.range.partitionId(), search.range.from()));
+        idle.remove(scan);
+        running.put(search, tick + PATIENCE_TICKS);
+        advance(search, scan);
+    }
+
+    private void advance(Search search, AbortScan scan) {
+        OffsetRange range = search.range;
+        AbortIndex.Unlisted unlisted = search.index.unlisted();
+        if (!scan.hasAnswered(range, unlisted) && isAtEnd(search, scan.position())) {
+            scan.skipLostOffsets(unlisted.to());
+        }
+        if (search.result.isDone()) {
+            keep(scan);
+        } else if (scan.hasAnswered(range, unlisted)) {
+            List<Abort> all = new ArrayList<>(search.index.listedIn(range.from(), range.to()));
+            all.addAll(scan.take(range));
+            keep(scan);
+            running.remove(search);
+            search.result.complete(new Aborts(all));
+        } else {
+            node.partitions()
+                    .read(search.topic, search.route, scan.position(), READ_BYTES)
+                    .whenCompleteAsync((batches, _) -> onRead(search, scan, batches), node.engine());
+        }
+    }
+
+    /** A restored partition may end before markers that its index has heard of. */
+    private static boolean isAtEnd(Search search, long offset) {
+        return search.state.partition(search.range.partitionId()) instanceof PieceView piece
+                && piece.piece().gaps().skip(offset) >= piece.nextOffset();
+    }
+
+    private void onRead(Search search, AbortScan scan, @Nullable List<BatchBytes> batches) {
+        if (batches == null || batches.isEmpty() || !isIntact(search.state, search.range)) {
+            fail(search, "the markers can't be read");
+        } else {
+            batches.forEach(batch -> scan.add(batch, search.range));
+        }
+        advance(search, scan);
+    }
+
+    private void fail(Search search, String reason) {
+        running.remove(search);
+        search.result.completeExceptionally(new IOException(reason));
+    }
+
+    private void keep(AbortScan scan) {
+        idle.put(scan, tick + IDLE_TICKS);
+        while (idle.size() > MAX_IDLE_SCANS
+                || (idle.size() > 1
+                        && idle.keySet().stream().mapToLong(AbortScan::size).sum() > MAX_IDLE_TRANSACTIONS)) {
+            idle.pollFirstEntry();
+        }
+    }
+
+    void tick() {
+        tick++;
+        while (!running.isEmpty() && running.firstEntry().getValue() <= tick) {
+            fail(running.firstEntry().getKey(), "the markers haven't been found yet");
+        }
+        while (!idle.isEmpty() && idle.firstEntry().getValue() <= tick) {
+            idle.pollFirstEntry();
+        }
+    }
+}

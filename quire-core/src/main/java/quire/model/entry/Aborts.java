@@ -1,0 +1,34 @@
+package quire.model.entry;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** The aborted transactions that have batches in some range of a partition. Immutable. */
+public final class Aborts {
+    public static final Aborts NONE = new Aborts(List.of());
+
+    private final NavigableSet<Abort> all =
+            new TreeSet<>(Comparator.comparingLong(Abort::producerId).thenComparingLong(Abort::markerOffset));
+
+    /** Of several with the same marker, the first counts. */
+    public Aborts(List<Abort> found) {
+        all.addAll(found);
+    }
+
+    public Collection<Abort> all() {
+        return Collections.unmodifiableSet(all);
+    }
+
+    /** Whether a batch in that range holds aborted messages. */
+    public boolean cover(BatchBytes batch) {
+        return batch.isTransactional()
+                && !batch.isMarker()
+                && all.ceiling(new Abort(batch.producerId(), 0, batch.baseOffset())) instanceof Abort next
+                && next.producerId() == batch.producerId()
+                && next.firstOffset() < batch.endOffset();
+    }
+}
