@@ -15,4 +15,4 @@
 - **Deletion isn't held afterwards**, as it is after other losses. What was lost can only lie under the old prefix, where the new cluster never deletes.
 
 ## Not built
-Copying out of the old prefix, so that it can be deleted early. Rebuilding a restored journal's lost map, which lists only the cluster's own folder. Usage counts.
+Copying out of the old prefix, so that it can be deleted early. [A later entry](restoring-from-backups-of-different-moments.md) replaces the lingering, and adds deletion under the old prefix.

@@ -14,6 +14,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.NewerFormatException;
 import quire.model.entry.Entry;
+import quire.model.entry.FeaturePayload;
 import quire.model.entry.Handoff;
 import quire.model.entry.Payload;
 import quire.model.entry.Section;
@@ -142,6 +143,23 @@ final class JournalMachines {
         public void holdBack(long pieceId) {
             leaving.remove(pieceId);
         }
+    }
+
+    List<Section> entriesForBackup() {
+        return types.stream()
+                .flatMap(type -> get(type).entriesForBackup().stream()
+                        .map(entry -> new Section(
+                                type.section(),
+                                new ByteWriter().oneOf(type.entryKinds(), entry).toArray())))
+                .toList();
+    }
+
+    FeaturePayload entryFromBackup(Section saved) {
+        StateMachineType<?> owner = types.stream()
+                .filter(type -> type.section() == saved.number())
+                .findFirst()
+                .orElseThrow(() -> new NewerFormatException("section " + saved.number() + " of a backup"));
+        return new ByteReader(saved.bytes()).oneOf(owner.entryKinds());
     }
 
     void requireKnownSections(List<Handoff> handoffs) {

@@ -335,6 +335,15 @@ public final class JournalState implements JournalView {
         return machines.exportPieces(pieceIds, nowMillis, JournalStateMachine::isBackedUp);
     }
 
+    /** See {@link JournalStateMachine#entriesForBackup}. */
+    public List<Section> entriesForBackup() {
+        return machines.entriesForBackup();
+    }
+
+    public FeaturePayload entryFromBackup(Section saved) {
+        return machines.entryFromBackup(saved);
+    }
+
     private void restorePieces(Entry entry, List<SavedPiece> pieces) {
         Map<Long, List<Section>> added = new LinkedHashMap<>();
         for (SavedPiece saved : pieces) {

@@ -7,6 +7,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
+import quire.model.entry.FeaturePayload;
 
 /**
  * A feature's replicated state in one journal. Every replica has an instance, and gives it the committed entries in order,
@@ -64,6 +65,14 @@ public interface JournalStateMachine {
     /** If so, {@link #exportPieces} is also asked for open pieces. A restored one may end before offsets that its rows name. */
     default boolean isBackedUp() {
         return true;
+    }
+
+    /**
+     * For a backup: entries of its own kinds that give an empty journal the part of its state that belongs to no piece. They follow the
+     * pieces, and may be appended several times from the first on, so each must count only once. Changes nothing.
+     */
+    default List<FeaturePayload> entriesForBackup() {
+        return List.of();
     }
 
     /** The entry has opened these pieces, each to continue a sealed one or from a backup. It comes before {@link #apply}. */

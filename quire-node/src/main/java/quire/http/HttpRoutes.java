@@ -104,6 +104,7 @@ final class HttpRoutes {
             case "GET /api/node/tier" -> slowly(bucket::status);
             case "GET /api/node/tier/verify" -> slowly(() -> bucket.verify(request));
             case "POST /api/tier/resume-deletion" -> orders.give(request, new AdminCommand.ResumeDeletions());
+            case "POST /api/tier/take-over" -> slowly(() -> bucket.takeOver(request));
             case "POST /api/restore" -> slowly(() -> bucket.startRestore(request));
             case "GET /api/restore" -> slowly(bucket::restoreProgress);
             case "GET /api/tenants" -> slowly(tenants::list);

@@ -4,35 +4,38 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.broker.Broker;
-import quire.broker.LedJournal;
+import quire.feature.queues.Claim;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueOrder;
+import quire.feature.queues.QueueStatus;
+import quire.feature.queues.QueueWorker;
+import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.tiering.SimulatedBucket.Fault;
-import quire.feature.tiering.backup.BackupFolder;
-import quire.feature.tiering.backup.BackupService;
-import quire.feature.tiering.backup.SavedCatalog;
-import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.read.TierVerifier.Cursor;
+import quire.feature.tiering.state.Run;
+import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.status.TierInspector;
 import quire.model.Outcome;
-import quire.model.entry.CommittedBatch;
 import quire.model.metadata.AdminCommand;
-import quire.model.metadata.JournalRow;
-import quire.model.metadata.Restoration;
-import quire.model.metadata.RestoreStep;
-import quire.model.metadata.Route;
 import quire.spi.BucketSettings;
 
 /** Backups that are made amid faults, and what a new cluster gets from them. */
@@ -60,69 +63,31 @@ class BackupTest {
         return future.join();
     }
 
-    /** Takes the steps of {@code quire restore}, and kills a node in the middle of them. */
     private static SimulatedCluster restore(SimulatedCluster old, long asOfMillis, long seed) {
-        SimulatedCluster cluster = start(-seed, 3);
-        old.bucket()
-                .objects()
-                .forEach((key, bytes) -> cluster.bucket().objects().put("old/" + key, bytes));
-        Broker broker = cluster.node(0).broker();
-        BucketService bucket = broker.service(BucketService.class);
-        var source = new Restoration.Source(old.consensus.committed().clusterId(), "old/");
-        var folder = BackupFolder.ofCatalog(bucket, bucket.bucket().under("old/"), source.clusterId());
-        var names = await(cluster, folder.list()).stream()
-                .filter(name -> name.wallMillis() <= asOfMillis)
-                .toList();
-        SavedCatalog saved = await(cluster, folder.readFirst(names, SavedCatalog::read))
-                .orElseThrow()
-                .contents();
-        var begin = new RestoreStep.Begin(
-                new Restoration(true, asOfMillis, List.of(source)),
-                saved.journals().stream().map(JournalRow::kind).toList());
-        assertThat(cluster.administer(begin).isOk()).isTrue();
-        assertThat(cluster.administer(new AdminCommand.CreateTopic("early.bird", 1, Map.of(), 1))
-                        .isOk())
-                .isFalse();
-        assertThat(cluster.administer(new RestoreStep.AddRows(saved.rows())).isOk())
-                .isTrue();
-
-        var loads = saved.journals().stream()
-                .map(row -> broker.service(BackupService.class).load(row.id()))
-                .toList();
-        cluster.runFor(ofMillis(10 * seed));
-        cluster.node(1).kill();
-        loads.forEach(
-                load -> assertThat(await(cluster, load).orElseThrow().failure()).isEmpty());
-        cluster.node(1).start();
-        cluster.runFor(ofSeconds(5));
-        assertThat(cluster.administer(new RestoreStep.Finish(
-                                100, saved.nextTopicNumber(), saved.nextProducerId(), saved.offsetFloor()))
-                        .isOk())
-                .isTrue();
-        cluster.runUntil(cluster::hasEndedAnAudit, LIMIT);
-        cluster.runFor(ofSeconds(15));
-        return cluster;
+        return Remains.of(old)
+                .restore(-seed, OptionalLong.of(asOfMillis), UnaryOperator.identity())
+                .cluster();
     }
 
-    /** Past the checker, which knows nothing of the old cluster's writes. */
-    private static NavigableMap<Long, String> readAll(SimulatedCluster cluster, String topic) {
-        SimulatedPartition partition = cluster.partitions().stream()
+    private static SimulatedPartition partition(SimulatedCluster cluster, String topic) {
+        return cluster.partitions().stream()
                 .filter(each -> each.topic().name().equals(topic))
                 .findFirst()
                 .orElseThrow();
-        cluster.runUntil(partition::isServed, LIMIT);
-        LedJournal led = requireNonNull(partition.ledBy(partition.leader()));
-        Route route = partition.route();
+    }
+
+    private static NavigableMap<Long, String> readAll(SimulatedCluster cluster, String topic) {
+        NavigableMap<Long, String> texts = texts(partition(cluster, topic));
+        assertThat(cluster.consensus
+                        .committed()
+                        .mustJump(partition(cluster, topic).route()))
+                .isTrue();
+        return texts;
+    }
+
+    private static NavigableMap<Long, String> texts(SimulatedPartition partition) {
         NavigableMap<Long, String> texts = new TreeMap<>();
-        for (long offset = led.startOffset(route.pieceId());
-                offset < led.nextOffset(route.pieceId());
-                offset = texts.lastKey() + 1) {
-            List<CommittedBatch> batches = await(cluster, led.read(partition.topic(), route, offset, 1 << 20));
-            assertThat(batches).isNotEmpty();
-            batches.forEach(batch -> texts.put(
-                    batch.bytes().baseOffset(), Attempt.textIn(batch.bytes().array())));
-        }
-        assertThat(cluster.consensus.committed().mustJump(route)).isTrue();
+        Remains.readAll(partition).forEach((offset, record) -> texts.put(offset, record.text()));
         return texts;
     }
 
@@ -199,6 +164,162 @@ class BackupTest {
         old.administer(new AdminCommand.DeleteTopic(prices.topic().number()));
         old.runFor(ofSeconds(20));
         assertThat(old.bucketWatch().objectsHolding("shop.prices-0")).isEmpty();
+    }
+
+    @Test
+    void aCompactedPartitionThatIsCleanedAndMovedBetweenTwoBackupsKeepsItsOldKeys() {
+        var settings = new BucketSettings(500, 10_000, 16 << 10, 2 << 10, 1 << 20, 600_000);
+        SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(settings).start();
+        SimulatedPartition prices = old.createTopic(
+                        "shop.prices", 1, Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"))
+                .getFirst();
+        SimulatedPartition elsewhere = old.createPartition("shop.orders");
+        old.runFor(ofSeconds(25));
+        Stream.of("tea=1", "tea=2", "jam=3")
+                .forEach(text -> prices.produce(text).awaitAcknowledged());
+        old.runFor(ofSeconds(25));
+        prices.produce("egg=4").awaitAcknowledged();
+        old.runFor(ofSeconds(1));
+
+        old.administer(new AdminCommand.ConfigureTopic(
+                prices.topic().number(),
+                Map.of("min.compaction.lag.ms", "0", "max.compaction.lag.ms", "10"),
+                List.of()));
+        old.runUntil(() -> prices.history.cleaning.cleanedEnd() > 0, ofSeconds(5));
+        prices.moveTo(elsewhere.journal());
+
+        for (int seed = 1; seed <= 3; seed++) {
+            old.runFor(ofSeconds(seed * seed));
+            assertThat(readAll(restore(old, Long.MAX_VALUE, seed), "shop.prices")
+                            .values())
+                    .contains("tea=2", "jam=3", "egg=4");
+        }
+    }
+
+    @Test
+    void aRestoredQueueKeepsItsProgressAndForgetsTheMessagesThatWereNotUploaded() {
+        var settings = new BucketSettings(500, 10_000, 16 << 10, 2 << 10, 1 << 20, 600_000);
+        SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(settings).start();
+        SimulatedPartition jobs = old.createPartition("shop.jobs");
+        order(jobs, QueueOrder.Verb.START);
+        jobs.fill(4);
+        old.runFor(ofSeconds(15));
+        jobs.fill(4);
+        var worker = new QueueWorker("g");
+        assertThat(take(jobs, worker)).hasSize(8);
+        old.await(desk(jobs)
+                .acknowledge(
+                        worker,
+                        jobs.id(),
+                        List.of(
+                                new Acknowledgement(0, 2, Acknowledgement.Type.ACCEPT),
+                                        new Acknowledgement(2, 3, Acknowledgement.Type.RELEASE),
+                                new Acknowledgement(3, 5, Acknowledgement.Type.ACCEPT),
+                                        new Acknowledgement(5, 8, Acknowledgement.Type.RELEASE))));
+        old.runFor(ofSeconds(7));
+
+        SimulatedPartition restored = partition(restore(old, Long.MAX_VALUE, 1), "shop.jobs");
+
+        assertThat(texts(restored)).containsOnlyKeys(0L, 1L, 2L, 3L);
+        assertThat(order(restored, QueueOrder.Verb.DESCRIBE).unfinished()).isEqualTo(1);
+        assertThat(take(restored, new QueueWorker("g"))).containsExactly("2#2");
+    }
+
+    private static QueueDesk desk(SimulatedPartition jobs) {
+        return jobs.leader().broker().service(QueueDesk.class);
+    }
+
+    private static QueueStatus order(SimulatedPartition jobs, QueueOrder.Verb verb) {
+        jobs.cluster.runUntil(jobs::isServed, LIMIT);
+        return requireNonNull(jobs.cluster
+                .await(desk(jobs).order("g", 1, List.of(new QueueOrder(jobs.id(), verb, 0))))
+                .get(jobs.id()));
+    }
+
+    /** Each as its offset and its count of deliveries. */
+    private static List<String> take(SimulatedPartition jobs, QueueWorker worker) {
+        var claim = new Claim(List.of(jobs.id()), 100, false, 0);
+        desk(jobs).claim(worker, claim);
+        return jobs.cluster.await(claim.grant()).loans().stream()
+                .filter(loan -> loan.lease().trySend())
+                .flatMap(loan -> loan.lease().deliveries().stream())
+                .flatMap(run ->
+                        LongStream.range(run.from(), run.to()).mapToObj(offset -> offset + "#" + run.deliveries()))
+                .toList();
+    }
+
+    @Test
+    void billsSurviveTwoRestoresInARow() {
+        SimulatedCluster first = start(1, 3);
+        first.createPartition("shop.orders").fill(10);
+        first.runFor(ofSeconds(3));
+        SimulatedCluster second = restore(first, Long.MAX_VALUE, 1);
+        second.runFor(ofSeconds(3));
+
+        assertThat(Bills.of(restore(second, Long.MAX_VALUE, 2)))
+                .isEqualTo(Bills.of(first))
+                .containsKey("shop");
+    }
+
+    @Test
+    void aRestoredClusterRebuildsALostMapFromItsPredecessorsObjects() {
+        SimulatedCluster old = start(1, 3);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        IntStream.range(0, 20).forEach(_ -> write(orders));
+        old.runFor(ofSeconds(3));
+        List<Run> runs = old.bucketWatch()
+                .stateAt(orders.leader(), orders.journal())
+                .machine(Tiers.TYPE)
+                .map()
+                .runs();
+        assertThat(runs).isNotEmpty();
+        runs.forEach(run -> old.bucket().objects().remove(run.object().key()));
+
+        assertThat(readAll(restore(old, Long.MAX_VALUE, 1), "shop.orders")).isEqualTo(written.get("shop.orders"));
+    }
+
+    @Test
+    void aDeletedTopicIsErasedFromBothOldPrefixesOnlyOnceTheyAreTakenOver() {
+        SimulatedCluster first = start(1, 3);
+        SimulatedPartition orders = first.createPartition("shop.orders");
+        SimulatedPartition secrets = first.createPartition("shop.secrets");
+        secrets.moveTo(orders.journal());
+        write(orders);
+        write(secrets);
+        first.runFor(ofSeconds(3));
+        assertThat(first.bucketWatch().objectsHolding("shop.secrets-0"))
+                .isEqualTo(first.bucketWatch().objectsHolding("shop.orders-0"));
+        SimulatedCluster second = restore(first, Long.MAX_VALUE, 1);
+        second.runFor(ofSeconds(3));
+        SimulatedCluster third = restore(second, Long.MAX_VALUE, 2);
+
+        third.administer(new AdminCommand.DeleteTopic(secrets.topic().number()));
+        third.runFor(ofSeconds(60));
+        assertThat(third.bucket().objects().keySet())
+                .containsAll(Remains.of(second).objects().keySet());
+
+        Remains.takeOver(third);
+        third.runFor(ofSeconds(60));
+        assertThat(third.bucketWatch().objectsHolding("shop.secrets-0")).isEmpty();
+        assertThat(readAll(restore(third, Long.MAX_VALUE, 3), "shop.orders")).isEqualTo(written.get("shop.orders"));
+    }
+
+    @Test
+    void aPrefixIsTakenOverOnlyFromASilentClusterAndOnlyOnce() {
+        var settings = new BucketSettings(500, 10_000, 16 << 10, 2 << 10, 1 << 20, 600_000);
+        SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(settings).start();
+        write(old.createPartition("shop.orders"));
+        old.runFor(ofSeconds(11));
+        Remains remains = Remains.of(old);
+        SimulatedCluster restored = restore(old, Long.MAX_VALUE, 1);
+        assertThatThrownBy(() -> Remains.takeOver(restored)).hasMessageContaining("may still be running");
+
+        restored.runFor(ofSeconds(30));
+        restored.await(PrefixOwner.inherit(restored.bucket().under(remains.prefix()), 7));
+        assertThatThrownBy(() -> Remains.takeOver(restored)).hasMessageContaining("another restored cluster");
+        assertThatThrownBy(() -> restored.await(
+                        PrefixOwner.claim(restored.bucket().under(remains.prefix()), remains.clusterId())))
+                .hasMessageContaining("has been taken over");
     }
 
     @Test

@@ -15,6 +15,7 @@ public final class Blueprint {
     int racks;
     int journalsPerNode = 1;
     long seed = 1;
+    long clusterId = 0x9017E;
     long networkMicros = 300;
     long flushMicros = 1000;
     long graceMillis = Duration.ofMinutes(10).toMillis();

@@ -68,10 +68,13 @@ public final class BucketWatch {
     }
 
     /** Whether the bucket has done anything, since just before a read began, that explains its failure. It may have joined a download that a pause held up. */
-    boolean explains(@Nullable Throwable failure, int journal, long began) {
+    boolean explains(@Nullable Throwable failure, SimulatedNode reader, int journal, long began) {
         Throwable cause = failure == null ? null : Failures.cause(failure);
+        long heardAt = reader.process() instanceof NodeProcess process
+                ? process.heardBy(readsExcusedUntil)
+                : readsExcusedUntil;
         return (cause instanceof BucketException || cause instanceof MalformedException)
-                && (began < world.heardBy(readsExcusedUntil) + World.SECOND / 2 || withSpoiledRun.contains(journal));
+                && (began < heardAt + World.SECOND / 2 || withSpoiledRun.contains(journal));
     }
 
     /** It hears of each entry of tiering, once that has committed and been checked. */
@@ -90,6 +93,10 @@ public final class BucketWatch {
         cluster.bucket()
                 .objects()
                 .computeIfPresent(key, (_, bytes) -> keepsBeginning ? Arrays.copyOf(bytes, 80) : null);
+    }
+
+    boolean hasSpoiledAny() {
+        return !spoiled.isEmpty();
     }
 
     boolean isSpoiled(String key) {

@@ -24,7 +24,7 @@ import quire.model.metadata.Topology;
  * majority, its deposed leaders find out late, and a proposal that was reported as failed may commit after all.
  */
 final class Consensus {
-    private static final long CLUSTER_ID = 0x9017E;
+
     private static final long POLL = 50 * World.MILLI;
     private static final long PROPOSAL_TIMEOUT = 2 * World.SECOND;
 
@@ -75,7 +75,11 @@ final class Consensus {
     }
 
     void afterEachCommit(Runnable action) {
-        afterCommit = action;
+        Runnable earlier = afterCommit;
+        afterCommit = () -> {
+            earlier.run();
+            action.run();
+        };
     }
 
     /** The share of proposals that are said to have failed, and then commit late. */
@@ -172,7 +176,7 @@ final class Consensus {
         electionTime = world.now() + World.SECOND;
         winner.believesItLeads = true;
         winner.stepDownTime = electionTime;
-        winner.process.onController(controller -> controller.leading(wonTerm, CLUSTER_ID));
+        winner.process.onController(controller -> controller.leading(wonTerm, cluster.blueprint.clusterId));
     }
 
     /** What was proposed before is committed, and nothing after. The new voters then elect. */

@@ -1,6 +1,8 @@
 package quire.simulator;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -14,6 +16,7 @@ final class Lane implements Executor {
     private boolean scheduled;
     private boolean paused;
     private long pausedAt;
+    private final Map<Long, Long> pausesByStart = new HashMap<>();
     private boolean ended;
 
     Lane(World world, LongSupplier delay, Runnable afterEach) {
@@ -38,11 +41,19 @@ final class Lane implements Executor {
         });
     }
 
+    /** When it went on, if it was held up at that time, and so could first hear of what happened then. */
+    long heardBy(long time) {
+        return pausesByStart.entrySet().stream()
+                .filter(pause -> pause.getKey() <= time)
+                .mapToLong(Map.Entry::getValue)
+                .reduce(time, Math::max);
+    }
+
     void setPaused(boolean nowPaused) {
         if (nowPaused && !paused) {
             pausedAt = world.now();
         } else if (paused && !nowPaused) {
-            world.onThreadResumed(pausedAt);
+            pausesByStart.put(pausedAt, world.now());
         }
         paused = nowPaused;
         schedule();

@@ -17,6 +17,7 @@ import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Route;
 import quire.spi.LeadershipWait;
+import quire.storage.Replica;
 
 /** Asks one node about one partition, as the front end would by that node's own route, and checks what it answers. */
 record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route route, LedJournal led) {
@@ -81,7 +82,8 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                     || wasCleanedElsewhere
                     || badDisk
                     || node.hasBadDisk()
-                    || partition.cluster.bucketWatch().explains(failure, route.journal(), began);
+                    || (!isLocal(offset)
+                            && partition.cluster.bucketWatch().explains(failure, node, route.journal(), began));
             if (isDue && (failure == null ? batches.isEmpty() : !mayFail)) {
                 throw world().violation("%s can't read offset %d of %s: %s", node, offset, partition, failure);
             }
@@ -245,5 +247,11 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
 
     private World world() {
         return partition.cluster.world;
+    }
+
+    private boolean isLocal(long offset) {
+        return node.process() instanceof NodeProcess process
+                && process.store.existing(route.journal()) instanceof Replica replica
+                && offset >= replica.localStart(route.pieceId());
     }
 }

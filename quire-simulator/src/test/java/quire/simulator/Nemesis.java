@@ -89,7 +89,7 @@ final class Nemesis {
             world.after(ambushes.between(100, 300 * World.MILLI), () -> {
                 if (!stopped) {
                     world.reach(Situation.FAULT_DURING_A_STEP_OF_TIERING);
-                    strikeBetween(leaderOf(object.journal()), victim());
+                    strikeBetween(leaderOf(object.journal() % ObjectName.copiesOf(0)), victim());
                 }
             });
         }

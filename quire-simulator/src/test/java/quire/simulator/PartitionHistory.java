@@ -20,7 +20,7 @@ import quire.model.metadata.Topic;
 
 /** All that was ever committed to one partition, against which every answer about it is checked. */
 final class PartitionHistory {
-    private record Batch(Attempt attempt, byte[] bytes, long endOffset, long bytesAfter) {}
+    private record Batch(Attempt attempt, byte[] bytes, long endOffset, long bytesAfter, long committedAt) {}
 
     final CleaningHistory cleaning;
 
@@ -80,6 +80,10 @@ final class PartitionHistory {
                         .toList();
     }
 
+    long committedAt(long offset) {
+        return batches.floorEntry(offset).getValue().committedAt();
+    }
+
     long sentAt(long offset) {
         return batches.floorEntry(offset).getValue().attempt().sentAt;
     }
@@ -108,7 +112,9 @@ final class PartitionHistory {
         checkSequence(attempt);
         nextOffset += attempt.content.records();
         bytesEver += bytes.length;
-        batches.put(new BatchBytes(bytes).baseOffset(), new Batch(attempt, bytes.clone(), nextOffset, bytesEver));
+        batches.put(
+                new BatchBytes(bytes).baseOffset(),
+                new Batch(attempt, bytes.clone(), nextOffset, bytesEver, world.now()));
     }
 
     private void checkSequence(Attempt attempt) {

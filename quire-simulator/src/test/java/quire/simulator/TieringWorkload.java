@@ -73,7 +73,8 @@ final class TieringWorkload implements Workload {
                 dice.between(100, 400),
                 objectBytes,
                 objectBytes / dice.nextInt(1, 8),
-                1 << 20);
+                1 << 20,
+                dice.chance(0.5) ? dice.between(500, 5000) : 0);
     }
 
     @Override

@@ -16,6 +16,7 @@ interface Workload {
                 new UpgradeWorkload(cluster),
                 new PlainProducerWorkload(cluster),
                 new TieringWorkload(cluster),
+                new BackupWorkload(cluster),
                 new AccessWorkload(cluster),
                 new QueueWorkload(cluster),
                 new CompactionWorkload(cluster));

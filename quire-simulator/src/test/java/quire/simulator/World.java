@@ -28,7 +28,7 @@ final class World {
     private final @Nullable Consumer<String> trace;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Set<Situation> reached = EnumSet.noneOf(Situation.class);
-    private final Map<Long, Long> pausesByStart = new HashMap<>();
+
     private long now;
     private long sequence;
     private long digest;
@@ -79,18 +79,6 @@ final class World {
     /** The same stream each time that the same part asks. */
     RandomStream stream(String part) {
         return streams.computeIfAbsent(part, _ -> new RandomStream(seed, part));
-    }
-
-    void onThreadResumed(long pausedAt) {
-        pausesByStart.put(pausedAt, now);
-    }
-
-    /** When the last thread went on that was held up at that time, and so could first hear of what happened then. */
-    long heardBy(long time) {
-        return pausesByStart.entrySet().stream()
-                .filter(pause -> pause.getKey() <= time)
-                .mapToLong(Map.Entry::getValue)
-                .reduce(time, Math::max);
     }
 
     void absorb(long value) {

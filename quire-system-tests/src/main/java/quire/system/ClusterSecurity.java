@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import quire.cli.local.LocalSecurity;
 import quire.cli.operate.OperatorCommand;
@@ -43,11 +44,18 @@ public final class ClusterSecurity {
         cluster.set("auth", "scram").set("security.dir", folder).trusting(trust);
     }
 
+    /** As the operator. */
+    public Processes.Result quire(String... arguments) {
+        return cluster.quire(
+                Stream.concat(Stream.of(arguments), Stream.of("--client-config", operatorsSettings.toString()))
+                        .toArray(String[]::new));
+    }
+
     /** Their logins have short names. */
     public List<ClientLogin> createTenants(List<String> names) {
         try {
             Path list = Files.write(cluster.directory().resolve("tenants.csv"), names);
-            return cluster.quire("tenant", "import", list.toString(), "--client-config", operatorsSettings.toString())
+            return quire("tenant", "import", list.toString())
                     .checked()
                     .lines()
                     .map(line -> line.split(","))

@@ -158,4 +158,19 @@ public final class TierCommand {
         });
         output.print(Map.of("resumed", true), () -> "Dead objects are deleted from the bucket again.");
     }
+
+    @Command(
+            name = "take-over",
+            description =
+                    "After a restore, delete the old cluster's backups, and from now on its expired and deleted messages too. That cluster can then never run or be restored again.",
+            footer = "%nExample:%n  quire tier take-over")
+    void takeOver(@Mixin ClusterApi api, @Mixin Output output) {
+        boolean isDone = false;
+        while (!isDone) {
+            isDone = api.call(ApiClient::takeOverPrefixes);
+        }
+        output.print(
+                Map.of("takenOver", true),
+                () -> "The old backups are deleted. The old messages go as they expire or are deleted.");
+    }
 }

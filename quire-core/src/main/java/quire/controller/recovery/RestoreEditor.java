@@ -40,6 +40,10 @@ public final class RestoreEditor {
         if (command instanceof RestoreStep.Begin begin) {
             return begin(begin, pending);
         }
+        if (command instanceof RestoreStep.OwnSources && !state.restoration().isUnderWay()) {
+            pending.add(new Change.OwnSources());
+            return AdminResult.OK;
+        }
         if (!state.restoration().isUnderWay()) {
             return AdminResult.refused(Code.INVALID, "no restore is under way");
         }

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quire.feature.compaction.Cleanings;
 import quire.feature.producers.Producers;
 import quire.feature.retention.LimitCheck.Due;
 import quire.feature.retention.TrimMessage.ListedPiece;
 import quire.feature.retention.TrimMessage.TrimQuery;
+import quire.feature.tiering.backup.BackupPart;
 import quire.model.Network;
 import quire.model.PieceIds;
 import quire.model.entry.Payload;
@@ -86,10 +88,12 @@ final class HistoryTrimBatch {
     }
 
     /** Tells the earlier pieces' journals of the committed trims that they haven't confirmed. */
-    void free(Partition open) {
+    void free(Partition open, @Nullable BackupPart backups) {
         for (SealedPiece row : unfreedPieces(journal.replica().state(), open)) {
-            unfreed.computeIfAbsent(row.journal(), _ -> new ArrayList<>())
-                    .add(new ListedPiece(PieceIds.partitionOf(open.id()), row));
+            if (backups == null || backups.mayFree(open, row)) {
+                unfreed.computeIfAbsent(row.journal(), _ -> new ArrayList<>())
+                        .add(new ListedPiece(PieceIds.partitionOf(open.id()), row));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.feature.producers.ProducerArchives;
 import quire.feature.retention.LimitCheck.Due;
+import quire.feature.tiering.backup.BackupPart;
 import quire.model.JournalMessage;
 import quire.model.Network;
 import quire.model.OffsetRange;
@@ -175,7 +176,7 @@ public final class Retention implements JournalPart {
                 }
                 continue;
             }
-            earlier.free(partition);
+            earlier.free(partition, node.part(journal.id(), BackupPart.class));
             if (schedule.trimDueMillis(partition) <= now) {
                 RetentionLimits limits = RetentionLimits.of(topic, catalog);
                 if (partition.piece().oldestRetained() == null) {

@@ -1,5 +1,5 @@
 /**
- * Keeps old messages in a bucket. So far it has the formats and the interface to the bucket: no node uploads anything yet.
+ * Keeps old messages in a bucket. Start at {@code write.JournalTiering} and {@code read.TierReader}.
  *
  * <p>Objects never change and their names are never used again, so safety needs neither conditional writes nor complete listings.
  */

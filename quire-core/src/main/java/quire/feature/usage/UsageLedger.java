@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.BillPiece;
 import quire.feature.usage.UsageEntry.Carried;
@@ -14,7 +15,9 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
+import quire.model.entry.FeaturePayload;
 import quire.spi.JournalStateMachine;
+import quire.spi.JournalStateMachine.Scope;
 import quire.spi.SparseRows;
 import quire.spi.StateMachineType;
 
@@ -94,6 +97,18 @@ public final class UsageLedger implements JournalStateMachine {
     @Override
     public void onDeleted(long pieceId, long nowMillis) {
         pieces.remove(pieceId);
+    }
+
+    /** A chain of reports from a node that doesn't exist. */
+    @Override
+    public List<FeaturePayload> entriesForBackup() {
+        List<FeaturePayload> reports = new ArrayList<>();
+        charges(null).stream()
+                .sorted(Comparator.comparing(Charge::payer))
+                .gather(Gatherers.windowFixed(Charge.MOST_IN_ONE_ENTRY))
+                .forEachOrdered(some -> reports.add(
+                        new Report(-1, new ReportId(0, reports.size()), new ReportId(0, reports.size() + 1L), some)));
+        return reports;
     }
 
     private void add(Charge charge) {

@@ -173,6 +173,7 @@ public sealed interface AdminCommand
                             .int64(m.nextProducerId())
                             .int64(m.offsetFloor()),
                     in -> new RestoreStep.Finish(in.int32(), in.int64(), in.int64(), in.int64()))
+            .add(93, RestoreStep.OwnSources.class, (_, _) -> {}, _ -> new RestoreStep.OwnSources())
             .add(
                     37,
                     TenantCommand.SetSuspended.class,

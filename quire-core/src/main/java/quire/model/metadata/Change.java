@@ -59,6 +59,9 @@ public sealed interface Change {
     /** See {@link AcceptedLosses#holdsDeletions}. */
     record ResumeDeletions() implements Change {}
 
+    /** See {@link Restoration#ownsSources}. */
+    record OwnSources() implements Change {}
+
     /** @param nextTopicNumber no topic that is made from now on has a lower one */
     record PutRestoration(Restoration restoration, long nextTopicNumber) implements Change {}
 
@@ -156,6 +159,7 @@ public sealed interface Change {
                     (m, out) -> out.int32(m.journal()).int64(m.topicsBelow()).int64(m.offsetFloor()),
                     in -> new RecordLoss(in.int32(), in.int64(), in.int64()))
             .add(61, ResumeDeletions.class, (_, _) -> {}, _ -> new ResumeDeletions())
+            .add(91, OwnSources.class, (_, _) -> {}, _ -> new OwnSources())
             .add(
                     90,
                     PutRestoration.class,

@@ -192,6 +192,7 @@ public final class ClusterState {
                     catalog.forgotten().add(owner);
                 case Change.PutReceipt(Receipt receipt) -> receipts.add(receipt);
                 case Change.ResumeDeletions _ -> acceptedLosses = acceptedLosses.withDeletionsResumed();
+                case Change.OwnSources _ -> restoration = restoration.owningSources();
                 case Change.PutAudit put -> audit = put.audit();
                 case Change.PutControllers put -> controllers = put.controllers();
                 case Change.PutRestoration put -> {

@@ -10,9 +10,10 @@ import quire.model.codec.ByteWriter;
  * @param isUnderWay whether journals may still lack their pieces. Nothing is served or changed meanwhile.
  * @param asOfMillis only backups from up to this wall time count, so that a restore which is begun again takes the same ones
  * @param sources the clusters whose objects it reads: the one that it was restored from, and then that one's sources
+ * @param ownsSources whether an operator has said that those are gone for good. Only then does it delete their objects.
  */
-public record Restoration(boolean isUnderWay, long asOfMillis, List<Source> sources) {
-    public static final Restoration NONE = new Restoration(false, 0, List.of());
+public record Restoration(boolean isUnderWay, long asOfMillis, List<Source> sources, boolean ownsSources) {
+    public static final Restoration NONE = new Restoration(false, 0, List.of(), false);
 
     public record Source(long clusterId, String prefix) {
         void write(ByteWriter out) {
@@ -25,14 +26,18 @@ public record Restoration(boolean isUnderWay, long asOfMillis, List<Source> sour
     }
 
     public Restoration finished() {
-        return new Restoration(false, asOfMillis, sources);
+        return new Restoration(false, asOfMillis, sources, false);
+    }
+
+    public Restoration owningSources() {
+        return new Restoration(false, asOfMillis, sources, true);
     }
 
     public void write(ByteWriter out) {
-        out.bool(isUnderWay).int64(asOfMillis).structs(sources, Source::write);
+        out.bool(isUnderWay).int64(asOfMillis).structs(sources, Source::write).bool(ownsSources);
     }
 
     public static Restoration read(ByteReader in) {
-        return new Restoration(in.bool(), in.int64(), in.structs(Source::read));
+        return new Restoration(in.bool(), in.int64(), in.structs(Source::read), in.bool());
     }
 }

@@ -12,4 +12,7 @@ public sealed interface RestoreStep extends AdminCommand {
 
     /** Every journal has its pieces. The numbers are the highest that the backups show, and the cluster goes on well above them. */
     record Finish(int epoch, long nextTopicNumber, long nextProducerId, long offsetFloor) implements RestoreStep {}
+
+    /** At any time after the restore: see {@link Restoration#ownsSources}. */
+    record OwnSources() implements RestoreStep {}
 }

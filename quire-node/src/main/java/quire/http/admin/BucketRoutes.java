@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.bucket.BucketAddress;
+import quire.feature.tiering.backup.BackupService;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.read.TierVerifier;
@@ -107,6 +108,20 @@ public final class BucketRoutes {
         request.pass().audit("Restore " + prefix, "begun");
         Thread.startVirtualThread(restore);
         return restoreProgress();
+    }
+
+    /** Each call takes one step. */
+    public Response takeOver(Request request) {
+        requireBucket();
+        try {
+            boolean isDone = node.broker().service(BackupService.class).takeOver(new BlockingErrand(node.broker()));
+            request.pass().audit("TakeOver", isDone ? "done" : "begun");
+            return Response.json(isDone);
+        } catch (IllegalStateException e) {
+            throw new ApiException(ApiException.CONFLICT, Failures.describe(e));
+        } catch (CompletionException e) {
+            throw new ApiException(ApiException.UNAVAILABLE, Failures.describe(e));
+        }
     }
 
     public synchronized Response restoreProgress() {

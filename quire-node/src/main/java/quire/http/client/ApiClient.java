@@ -164,6 +164,11 @@ public final class ApiClient {
         call("POST", "api/tier/resume-deletion");
     }
 
+    /** Returns whether that was the last step. */
+    public boolean takeOverPrefixes() throws IOException {
+        return Json.read(call("POST", "api/tier/take-over"), Boolean.class);
+    }
+
     public void startRestore(String prefix, @Nullable Instant asOf) throws IOException {
         call(
                 "POST",

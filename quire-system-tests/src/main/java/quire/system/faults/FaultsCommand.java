@@ -145,10 +145,6 @@ public final class FaultsCommand implements Callable<Integer> {
             arguments.addAll(List.of("--dir", home.toString()));
         }
         System.out.println("The history and the logs are in " + home);
-        if (bucket) {
-            Processes.run(Distribution.checkout().resolve("bin/s3-server").toString(), "--fetch")
-                    .checked();
-        }
         int exitCode = Processes.start(sandboxed(arguments, home).redirectOutput(ProcessBuilder.Redirect.INHERIT))
                 .waitFor();
         Directories.delete(home.resolve(Testbed.FOLDER));
@@ -159,6 +155,11 @@ public final class FaultsCommand implements Callable<Integer> {
     static ProcessBuilder sandboxed(List<String> arguments, Path home) {
         // Building needs the network, which the sandbox hasn't.
         Distribution.build();
+        if (arguments.contains("--bucket")) {
+            Processes.run(Distribution.checkout().resolve("bin/s3-server").toString(), "--fetch")
+                    .checked();
+        }
+
         return Sandbox.launch(
                         FaultsCommand.class,
                         Stream.concat(Stream.of("--launched"), arguments.stream())

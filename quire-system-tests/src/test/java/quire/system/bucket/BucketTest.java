@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,22 +22,32 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import quire.security.ClientLogin;
 import quire.system.Await;
+import quire.system.ClusterSecurity;
 import quire.system.Directories;
+import quire.system.Processes;
 import quire.system.TestBucket;
 import quire.system.TestCluster;
 
@@ -47,16 +59,25 @@ class BucketTest {
     private static final TopicPartition CLICKS = new TopicPartition("acme.orders", 1);
     private static final TopicPartition PRICES = new TopicPartition("acme.prices", 0);
 
+    private static final TopicPartition JOBS = new TopicPartition("acme.jobs", 0);
+    private static final String PASSWORD = "acme-password";
+
     private record Sent(String value, Instant acknowledged) {}
 
     private final Map<TopicPartition, NavigableMap<Long, Sent>> sent = new ConcurrentHashMap<>();
     private final TestBucket bucket = new TestBucket(Directories.temporary("quire-bucket"), "127.0.0.1");
+
+    private final Set<Long> finishedJobs = new HashSet<>();
+
+    /** Set while the cluster has logins. */
+    private @Nullable ClusterSecurity security;
 
     BucketTest() throws IOException {}
 
     @BeforeEach
     void forget() {
         sent.clear();
+        security = null;
     }
 
     @AfterAll
@@ -65,20 +86,31 @@ class BucketTest {
     }
 
     private TestCluster start(String prefix) {
-        return bucket.configure(TestCluster.ofNodes(3).set("journals", 6), prefix, 1, 1)
-                .start();
+        return configured(prefix).start();
+    }
+
+    private TestCluster configured(String prefix) {
+        return bucket.configure(TestCluster.ofNodes(3).set("journals", 6), prefix, 1, 1);
     }
 
     private NavigableMap<Long, Sent> sent(TopicPartition partition) {
         return sent.computeIfAbsent(partition, _ -> new ConcurrentSkipListMap<>());
     }
 
-    private static KafkaProducer<String, String> producer(TestCluster cluster) {
-        return new KafkaProducer<>(cluster.clientSettings(), new StringSerializer(), new StringSerializer());
+    private Map<String, Object> settings(TestCluster cluster) {
+        return security == null ? cluster.clientSettings() : security.settings(security.operator);
     }
 
-    private static KafkaConsumer<String, String> consumer(TestCluster cluster, TopicPartition... partitions) {
-        Map<String, Object> settings = cluster.clientSettings();
+    private Processes.Result quire(TestCluster cluster, String... arguments) {
+        return security == null ? cluster.quire(arguments) : security.quire(arguments);
+    }
+
+    private KafkaProducer<String, String> producer(TestCluster cluster) {
+        return new KafkaProducer<>(settings(cluster), new StringSerializer(), new StringSerializer());
+    }
+
+    private KafkaConsumer<String, String> consumer(TestCluster cluster, TopicPartition... partitions) {
+        Map<String, Object> settings = settings(cluster);
         settings.putAll(Map.of("group.id", "acme.billing", "enable.auto.commit", false, "auto.offset.reset", "none"));
         var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
         consumer.assign(List.of(partitions));
@@ -159,8 +191,8 @@ class BucketTest {
                 Await.until(
                         "the operator is told",
                         LIMIT,
-                        () -> cluster.quire("tier", "status").out().contains("its disk has room for"));
-                assertThat(cluster.quire("status").out()).contains("can't use the bucket");
+                        () -> quire(cluster, "tier", "status").out().contains("its disk has room for"));
+                assertThat(quire(cluster, "status").out()).contains("can't use the bucket");
                 assertThat(consumer.poll(Duration.ofMillis(200))).isEmpty();
 
                 bucket.inject(TestBucket.Fault.GARBLING_ALL);
@@ -189,7 +221,7 @@ class BucketTest {
                     .get();
             assertThat(readAll(cluster, ORDERS))
                     .isEqualTo(List.copyOf(sent(ORDERS).tailMap(7777L).keySet()));
-            assertThat(cluster.quire("tier", "verify").checked()).contains("all are sound");
+            assertThat(quire(cluster, "tier", "verify").checked()).contains("all are sound");
         }
     }
 
@@ -198,15 +230,25 @@ class BucketTest {
         long committed;
         Instant promised;
         try (TestCluster first = start("first")) {
-            first.quire("tenant", "create", "acme").checked();
+            first.quireWithInput(PASSWORD + "\n", "tenant", "create", "acme", "--password-stdin")
+                    .checked();
+            first.createTopic(JOBS.topic(), 1);
             first.createTopic(ORDERS.topic(), 2);
             first.admin()
-                    .createTopics(List.of(
-                            new NewTopic(PRICES.topic(), 1, (short) 3).configs(Map.of("cleanup.policy", "compact"))))
+                    .createTopics(List.of(new NewTopic(PRICES.topic(), 1, (short) 3)
+                            .configs(Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))))
                     .all()
                     .get();
+            first.admin()
+                    .incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.GROUP, "acme.workers"),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("share.auto.offset.reset", "earliest"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            send(first, 50, JOBS);
             committed = writeAndCommit(first);
-            assertThat(first.quire("restore", "--from-prefix", "first").err()).contains("this cluster's own prefix");
+            assertThat(quire(first, "restore", "--from-prefix", "first").err()).contains("this cluster's own prefix");
             promised = destroyUnderLoad(first);
         }
         try (TestCluster second = start("second")) {
@@ -214,15 +256,57 @@ class BucketTest {
             committed = writeAndCommit(second);
             promised = destroyUnderLoad(second);
         }
-        try (TestCluster third = start("third")) {
+        try (TestCluster third = configured("third")) {
+            var secured = new ClusterSecurity(third);
+            security = secured;
+            third.start();
             restore(third, "second", promised, committed);
             writeAndCommit(third);
-            assertThat(third.quire("tier", "verify").checked()).contains("all are sound");
-            assertThat(third.quire("restore", "--from-prefix", "first").err()).contains("has had topics");
+            assertThat(quire(third, "tier", "verify").checked()).contains("all are sound");
+            assertThat(quire(third, "restore", "--from-prefix", "first").err()).contains("has had topics");
+            try (Admin tenant =
+                    Admin.create(secured.settings(new ClientLogin("acme", PASSWORD, secured.operator.authorities())))) {
+                assertThat(tenant.listTopics().names().get()).containsExactlyInAnyOrder("orders", "prices", "jobs");
+            }
+            takeOver(third);
+        }
+    }
+
+    private void takeOver(TestCluster cluster) {
+        assertThat(quire(cluster, "status").out()).contains("quire tier take-over");
+        Await.until(
+                "its own backups allow it to take over",
+                LIMIT,
+                () -> quire(cluster, "tier", "take-over").out().contains("are deleted"));
+        assertThat(quire(cluster, "restore", "--from-prefix", "first").err()).contains("has taken over the prefix");
+    }
+
+    /** A worker gets just the jobs that no worker has finished, in this cluster or an earlier one. */
+    private void finishJobs(TestCluster cluster) {
+        Map<String, Object> settings = settings(cluster);
+        settings.put("group.id", "acme.workers");
+        Set<Long> finishedBefore = Set.copyOf(finishedJobs);
+        try (var worker = new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            worker.subscribe(List.of(JOBS.topic()));
+            for (Instant deadline = Instant.now().plus(LIMIT);
+                    !finishedJobs.containsAll(sent(JOBS).keySet()); ) {
+                assertThat(Instant.now())
+                        .as("the time by which the jobs are finished")
+                        .isBefore(deadline);
+                List<Long> taken = worker.poll(Duration.ofMillis(200)).records(JOBS).stream()
+                        .map(ConsumerRecord::offset)
+                        .toList();
+                assertThat(taken).noneMatch(finishedBefore::contains);
+                if (worker.commitSync().values().stream().allMatch(Optional::isEmpty)) {
+                    finishedJobs.addAll(taken);
+                }
+            }
         }
     }
 
     private long writeAndCommit(TestCluster cluster) {
+        finishJobs(cluster);
+        send(cluster, 50, JOBS);
         int before = sent(ORDERS).size();
         send(cluster, 500, ORDERS, CLICKS, PRICES);
         assertThat(sent(ORDERS)).as("no offset is used twice").hasSize(before + 500);
@@ -243,6 +327,7 @@ class BucketTest {
                 Await.sleep(Duration.ofMillis(2));
             }
         });
+        Await.until("the prices have a cleaned copy", LIMIT, () -> sum(cluster, "quire_compaction_passes_total") > 0);
         Instant promised = Instant.now().plusSeconds(2);
         Await.until(
                 "the backups have caught up",
@@ -260,12 +345,12 @@ class BucketTest {
 
     private void restore(TestCluster cluster, String prefix, Instant promised, long committed) throws IOException {
         JsonNode report = new ObjectMapper()
-                .readTree(cluster.quire("restore", "--from-prefix", prefix, "--json")
+                .readTree(quire(cluster, "restore", "--from-prefix", prefix, "--json")
                         .checked());
         Instant limit = Collections.max(
                 List.of(promised, Instant.parse(report.path("completeBefore").asText())));
-        assertThat(report.path("topics").asInt()).isEqualTo(2);
-        assertThat(cluster.quire("tenant", "list").checked()).contains("acme");
+        assertThat(report.path("topics").asInt()).isEqualTo(3);
+        assertThat(quire(cluster, "tenant", "list").checked()).contains("acme");
         for (TopicPartition partition : List.of(ORDERS, CLICKS, PRICES)) {
             List<Long> read = readAll(cluster, partition);
             Set<Long> there = Set.copyOf(read);

@@ -39,6 +39,20 @@ public record Delays(long horizon, List<Stretch> stretches) {
                         .toList());
     }
 
+    /** Only what lies before an offset. */
+    Delays before(long end) {
+        return new Delays(
+                horizon,
+                stretches.stream()
+                        .filter(each -> each.from() < end)
+                        .map(each -> new Stretch(
+                                each.from(),
+                                Math.min(end, each.to()),
+                                each.earliest(),
+                                Math.min(each.count(), end - each.from())))
+                        .toList());
+    }
+
     void write(ByteWriter out) {
         out.int64(horizon).structs(stretches, Stretch::write);
     }

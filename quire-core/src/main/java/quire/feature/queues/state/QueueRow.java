@@ -32,6 +32,16 @@ public record QueueRow(
         return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals);
     }
 
+    /** Only what lies before an offset. */
+    QueueRow before(long end) {
+        List<Range> ranges = unfinished.stream()
+                .filter(each -> each.from() < end)
+                .map(each -> new Range(
+                        each.from(), Math.min(end, each.to()), each.fate(), each.deliveries(), each.dueMillis()))
+                .toList();
+        return new QueueRow(group, generation, ticket, Math.min(end, nextOffset), ranges, delays.before(end), totals);
+    }
+
     void write(ByteWriter out) {
         out.string(group)
                 .int64(generation)

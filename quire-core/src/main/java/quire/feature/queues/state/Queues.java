@@ -194,9 +194,12 @@ public final class Queues implements JournalStateMachine {
     @Override
     public void importPieces(Entry entry, List<Arrival> arrivals) {
         for (Arrival arrival : arrivals) {
-            if (arrival.section() instanceof ByteReader section) {
+            if (arrival.section() instanceof ByteReader section
+                    && journal.partition(arrival.pieceId()) instanceof PieceView piece) {
                 for (QueueRow row : section.structs(QueueRow::read)) {
-                    replace(arrival.pieceId(), null, new QueueState(row.retimed(0, entry.timeMillis())));
+                    // A restored piece ends where its uploads did.
+                    QueueRow kept = row.nextOffset() > piece.nextOffset() ? row.before(piece.nextOffset()) : row;
+                    replace(arrival.pieceId(), null, new QueueState(kept.retimed(0, entry.timeMillis())));
                 }
             }
         }

@@ -31,8 +31,13 @@ public final class BackupFolder {
     private BackupFolder(BucketService service, Bucket bucket, long clusterId, String subject, byte[] secret) {
         this.service = service;
         this.bucket = bucket;
-        this.folder = "backup/%016x/%s/".formatted(clusterId, subject);
+        this.folder = ofCluster(clusterId) + subject + "/";
         this.secret = secret;
+    }
+
+    /** What the keys of all its backups start with. */
+    static String ofCluster(long clusterId) {
+        return "backup/%016x/".formatted(clusterId);
     }
 
     static BackupFolder ofJournal(BucketService service, Bucket bucket, long clusterId, int journal) {

@@ -22,6 +22,7 @@ import quire.model.entry.Payload;
 import quire.model.entry.SavedPiece;
 import quire.model.metadata.CommitFloor;
 import quire.model.metadata.Restoration;
+import quire.partition.JournalState;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
@@ -70,7 +71,7 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                 callId,
                 "",
                 new CommitFloor((int) name.epoch(), name.position()),
-                name.wallMillis() - manifest.waitedMillis(),
+                manifest.completeMillis(),
                 manifest.pieces().stream()
                         .mapToLong(piece -> piece.extent().retainedBytes())
                         .sum());
@@ -78,13 +79,13 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
             return completedFuture(Optional.of(loaded));
         }
         journal.raiseClockTo(name.steadyMillis() + 1);
-        entriesOf(manifest).forEach(log::appendControl);
+        entriesOf(manifest, journal.replica().state()).forEach(log::appendControl);
         return log.appendControl(manifest.tiers())
                 .thenApply(outcome -> Optional.of(loaded).filter(_ -> outcome == Outcome.OK));
     }
 
     /** All but the last, which gives the map its runs and so marks the journal as loaded. */
-    static List<Payload> entriesOf(Manifest manifest) {
+    static List<Payload> entriesOf(Manifest manifest, JournalState state) {
         Map<PieceKey, SavedPiece> pieces = Manifest.byKey(manifest.pieces());
         Stream<List<Extent>> copied = manifest.copies().stream()
                 .flatMap(object -> object.extents().stream())
@@ -109,6 +110,7 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                 bytes = 0;
             }
         }
+        manifest.entries().forEach(saved -> entries.add(state.entryFromBackup(saved)));
         return entries;
     }
 }

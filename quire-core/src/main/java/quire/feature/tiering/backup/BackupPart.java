@@ -4,14 +4,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.JournalMessage;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.Member;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
+import quire.spi.PieceView;
 
 /** Backups in one replica. Only a leader has anything to do. */
-final class BackupPart implements JournalPart {
+public final class BackupPart implements JournalPart {
     private final NodeContext node;
     private final JournalContext journal;
     private final AtomicLong sequence;
@@ -48,6 +50,17 @@ final class BackupPart implements JournalPart {
 
     @Override
     public void receive(Member from, JournalMessage message, @Nullable ControlLog log) {
+        if (message instanceof RestoreMessage.AwaitSaved question
+                && log != null
+                && ofJournal != null
+                && question.copyIds().stream().allMatch(ofJournal::isSavedOrGone)) {
+            // A deposed leader would take its successor's copy for a dropped one.
+            var _ = log.confirm().thenAccept(leads -> {
+                if (leads) {
+                    node.network().reply(from, new RestoreMessage.Saved(question.id()));
+                }
+            });
+        }
         if (message instanceof RestoreMessage.LoadBackup request && log != null && !isLoading) {
             isLoading = true;
             var _ = new BackupLoader(node, journal, log)
@@ -59,6 +72,17 @@ final class BackupPart implements JournalPart {
                             },
                             node.engine());
         }
+    }
+
+    /**
+     * For a leader: whether an earlier piece's journal may free what the open piece no longer lists. What a cleaning has replaced stays
+     * until the copy is in a backup, unless one backup has both.
+     */
+    public boolean mayFree(PieceView open, SealedPiece row) {
+        return !(open.piece().lastCopy() instanceof SealedPiece copy)
+                || (copy.journal() == journal.id() && row.journal() == journal.id())
+                || row.startOffset() <= open.firstRetainedOffset()
+                || (ofJournal != null && ofJournal.hasSavedWithout(open, row));
     }
 
     long oldestKeptPosition() {

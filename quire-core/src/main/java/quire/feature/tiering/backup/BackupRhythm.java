@@ -21,6 +21,7 @@ final class BackupRhythm {
     private final LongSupplier clock;
     private final Executor engine;
     private boolean isRunning;
+    private boolean isHurried;
     private long restUntilMillis = Long.MIN_VALUE;
     private long unsavedSinceMillis = Long.MAX_VALUE;
     private long nextSaveMillis = Long.MIN_VALUE;
@@ -39,7 +40,20 @@ final class BackupRhythm {
     /** Something differs from the latest backup. Returns whether it is time for the next. */
     boolean noteChange() {
         unsavedSinceMillis = Math.min(unsavedSinceMillis, clock.getAsLong());
-        return clock.getAsLong() >= nextSaveMillis;
+        return isHurried || clock.getAsLong() >= nextSaveMillis;
+    }
+
+    /** The next backup to begin is due at once. */
+    void hurry() {
+        isHurried = true;
+    }
+
+    boolean isHurried() {
+        return isHurried;
+    }
+
+    void onBegun() {
+        isHurried = false;
     }
 
     void onSaved(BackupName name) {

@@ -1,26 +1,23 @@
 package quire.feature.tiering.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.write.Slots;
 import quire.feature.tiering.write.UploadService;
+import quire.model.metadata.Restoration;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
 import quire.spi.NodeService;
-import quire.spi.PeerCalls;
 
 /** Has each journal's leader make its backups, and keeps the objects that they need from being deleted. */
 public final class BackupService implements NodeService {
-    private static final PeerCalls.Patience LOADING = PeerCalls.Patience.repeating(90_000, 500);
     private static final long LEAST_OVERDUE_MILLIS = 30_000;
 
     /** Each backup holds an object in memory. */
@@ -51,20 +48,14 @@ public final class BackupService implements NodeService {
         return isOn() ? new BackupPart(node, journal, sequence) : null;
     }
 
-    /** During a restore. Empty if the journal's leader doesn't answer. Any thread may call it. */
-    public CompletableFuture<Optional<BackupLoaded>> load(int journal) {
-        return completedFuture(journal)
-                .thenComposeAsync(
-                        _ -> node.calls()
-                                .ask(
-                                        () -> node.cluster()
-                                                .topology()
-                                                .journal(journal)
-                                                .leader(),
-                                        id -> new RestoreMessage.LoadBackup(journal, id),
-                                        BackupLoaded.class,
-                                        LOADING),
-                        node.engine());
+    /** Any thread may call it. */
+    public Restore restore(OperatorErrand errand, String prefix, OptionalLong asOfMillis) {
+        return new Restore(node, errand, prefix, asOfMillis);
+    }
+
+    /** Takes one step of a {@link TakeOver}, and returns whether that was the last. */
+    public boolean takeOver(OperatorErrand errand) {
+        return new TakeOver(node, bucket, errand).step();
     }
 
     /** The age of the oldest change that this node has yet to save. For the engine thread. */
@@ -87,13 +78,25 @@ public final class BackupService implements NodeService {
 
     @Override
     public List<String> warnings() {
+        return Stream.concat(overdue().stream(), borrowedPrefixes().stream()).toList();
+    }
+
+    private Optional<String> borrowedPrefixes() {
+        Restoration restoration = node.cluster().restoration();
+        return restoration.sources().stream()
+                .findFirst()
+                .filter(_ -> !restoration.ownsSources() && !restoration.isUnderWay())
+                .map(source ->
+                        "erases nothing under the prefix '%s', from which the cluster was restored; once the old cluster is gone for good, run `quire tier take-over`"
+                                .formatted(source.prefix()));
+    }
+
+    private Optional<String> overdue() {
         return slowest()
                 .filter(rhythm -> rhythm.lagMillis()
                         > Math.max(LEAST_OVERDUE_MILLIS, 2 * bucket.settings().uploadMillis()))
                 .map(rhythm -> "has changes that no backup has had for %d s%s"
                         .formatted(
-                                rhythm.lagMillis() / 1000, rhythm.trouble().isEmpty() ? "" : ": " + rhythm.trouble()))
-                .stream()
-                .toList();
+                                rhythm.lagMillis() / 1000, rhythm.trouble().isEmpty() ? "" : ": " + rhythm.trouble()));
     }
 }

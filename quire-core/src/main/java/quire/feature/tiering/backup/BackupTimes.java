@@ -26,6 +26,6 @@ record BackupTimes(long everyMillis, long keptMillis) {
 
     /** An hour between deletions of old backups. */
     long pruneMillis() {
-        return keptMillis / 12;
+        return Math.max(keptMillis / 12, 2 * (everyMillis + retryMillis()));
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,17 +19,20 @@ import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
-import quire.model.PieceIds;
 import quire.model.entry.SavedPiece;
-import quire.model.metadata.Topic;
+import quire.model.entry.SealedPiece;
+import quire.partition.Partition;
 import quire.spi.Bucket;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
+import quire.spi.PieceView;
 
 /**
- * Makes and deletes one journal's backups while this node leads it. It appends nothing to the journal, so an idle one costs no request.
+ * Makes and deletes one journal's backups while this node leads it. It appends nothing to the journal, so an idle cluster costs no request.
+ * An idle journal in a busy cluster is saved again, since only that shows a restore that it lacks nothing.
  * A listing that leaves backups out only makes it keep more.
  */
 final class JournalBackups {
@@ -38,6 +42,8 @@ final class JournalBackups {
     private final BackupTimes times;
     private final BackupFolder folder;
     private final BackupRhythm rhythm;
+    private final ForeignCopies foreignCopies;
+    private final BackupName takenOver;
     private final int epoch;
     private final long epochId;
     private final AtomicLong sequence;
@@ -47,7 +53,10 @@ final class JournalBackups {
     /** With any copies that a failed try has made since. */
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
 
+    private long previousPosition;
+
     private long savedPosition = -1;
+    private long savedVersion;
     private long tidyAtMillis = Long.MAX_VALUE;
     private long pruneAtMillis = Long.MIN_VALUE;
     private @Nullable BackupName oldestKept;
@@ -63,6 +72,24 @@ final class JournalBackups {
         this.rhythm = new BackupRhythm(times, journal::nowMillis, node.engine());
         this.epoch = journal.replica().state().epoch();
         this.epochId = journal.replica().state().epochId(epoch);
+        this.takenOver = nameOfNow();
+        this.foreignCopies = new ForeignCopies(node, journal, times, rhythm::hurry);
+    }
+
+    private BackupName nameOfNow() {
+        return new BackupName(epoch, journal.replica().state().position(), journal.nowMillis(), bucket.wallMillis(), 0);
+    }
+
+    boolean isSavedOrGone(long copyId) {
+        return !(journal.replica().state().partition(copyId) instanceof Partition copy) || previous.of(copy) != null;
+    }
+
+    /** Whether the latest backup has the open piece, and lists nothing of the earlier one before the row's start. */
+    boolean hasSavedWithout(PieceView open, SealedPiece row) {
+        return previous.of(open) instanceof SavedPiece saved
+                && saved.piece().history().stream()
+                        .anyMatch(
+                                listed -> listed.number() == row.number() && listed.startOffset() >= row.startOffset());
     }
 
     BackupRhythm rhythm() {
@@ -77,8 +104,11 @@ final class JournalBackups {
 
     void tick(ControlLog log) {
         long now = journal.nowMillis();
-        boolean isDue =
-                (journal.replica().state().position() != savedPosition || now >= tidyAtMillis) && rhythm.noteChange();
+        boolean isDue = (journal.replica().state().position() != savedPosition
+                        || node.cluster().version() != savedVersion
+                        || now >= tidyAtMillis
+                        || rhythm.isHurried())
+                && rhythm.noteChange();
         if (!rhythm.isReady() || !bucket.mayWrite()) {
             return;
         }
@@ -110,31 +140,65 @@ final class JournalBackups {
                                             journal.row().lossEpoch(),
                                             node.cluster().lineage().era().number());
                                     latest.filter(found -> found.name().epoch() >= lossEpoch)
-                                            .ifPresent(found -> remember(found.contents()));
+                                            .ifPresent(found -> remember(found.name(), found.contents()));
                                 },
                                 node.engine()));
     }
 
-    private void remember(Manifest manifest) {
-        List<SavedPiece> compacted = manifest.pieces().stream()
-                .filter(piece -> node.cluster().catalog().topicOfPartition(PieceIds.partitionOf(piece.id()))
-                                instanceof Topic topic
-                        && topic.cleanup().compacts())
-                .toList();
-        previous = new Manifest.Legacy(compacted, manifest.copies(), manifest.lingering());
+    private void remember(BackupName name, Manifest manifest) {
+        previous = manifest.legacy();
+        previousPosition = name.position();
     }
 
+    /** A rebuilt map lacks what is still local, until that has been uploaded again. */
+    private long stillCompleteMillis() {
+        return journal.replica().state().machine(Tiers.TYPE).rebuiltPosition() < previousPosition
+                ? previous.completeMillis()
+                : 0;
+    }
+
+    /** A deposed leader's backup would claim to be complete without what its successor has committed. */
     private CompletableFuture<Void> save(ControlLog log) {
-        if (!log.isOpen() || journal.replica().state().epoch() != epoch) {
-            return completedFuture(null);
-        }
-        var name = new BackupName(
-                epoch, journal.replica().state().position(), journal.nowMillis(), bucket.wallMillis(), 0);
-        long waitedMillis = node.service(UploadService.class).progress().stream()
-                .filter(progress -> progress.journal() == journal.id())
-                .mapToLong(UploadService.Progress::waitedMillis)
-                .sum();
-        var draft = new ManifestDraft(journal, node.cluster().catalog(), bucket.settings(), waitedMillis, previous);
+        long ledAtMillis = bucket.wallMillis();
+        return isLeading(log)
+                ? log.confirm()
+                        .thenComposeAsync(
+                                leads -> leads && isLeading(log) ? save(ledAtMillis) : completedFuture(null),
+                                node.engine())
+                : completedFuture(null);
+    }
+
+    private boolean isLeading(ControlLog log) {
+        return log.isOpen() && journal.replica().state().epoch() == epoch;
+    }
+
+    /** The journal's clock stands still while it has no leader. So this counts forward from when both clocks were read, and may be early. */
+    private long wallMillisAt(long steadyMillis) {
+        return Stream.concat(Stream.of(takenOver), known.stream())
+                .filter(then -> then.steadyMillis() <= steadyMillis)
+                .max(Comparator.comparingLong(BackupName::steadyMillis))
+                .map(then -> then.wallMillis() + steadyMillis - then.steadyMillis())
+                .orElse(0L);
+    }
+
+    private CompletableFuture<Void> save(long ledAtMillis) {
+        BackupName name = nameOfNow();
+        long version = node.cluster().version();
+        rhythm.onBegun();
+        List<Partition> leftOut = foreignCopies.waiting(previous);
+        long lackedSinceMillis = leftOut.stream()
+                .mapToLong(Partition::bornMillis)
+                .reduce(node.service(UploadService.class).untieredSinceMillis(journal.id()), Math::min);
+        long completeMillis = lackedSinceMillis == Long.MAX_VALUE
+                ? ledAtMillis
+                : Math.min(ledAtMillis, Math.max(stillCompleteMillis(), wallMillisAt(lackedSinceMillis)));
+        var draft = new ManifestDraft(
+                journal,
+                node.cluster().catalog(),
+                bucket.settings(),
+                completeMillis,
+                leftOut.stream().map(Partition::id).collect(Collectors.toSet()),
+                previous);
         List<CopyObject> made = new ArrayList<>();
         return new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), draft.missing(), made)
                 .run()
@@ -143,11 +207,13 @@ final class JournalBackups {
                         (written, _) -> {
                             Manifest manifest = draft.completedBy(made, sequence.get());
                             if (written == null) {
+                                tidyAtMillis = name.steadyMillis();
                                 previous = new Manifest.Legacy(
-                                        previous.compacted(), manifest.copies(), manifest.lingering());
+                                        previous.completeMillis(), previous.whole(), manifest.copies());
                                 return;
                             }
-                            remember(manifest);
+                            remember(name, manifest);
+                            savedVersion = version;
                             known.add(written);
                             savedPosition = name.position();
                             tidyAtMillis = draft.tidyAtMillis();
@@ -160,7 +226,7 @@ final class JournalBackups {
     private ObjectName newName() {
         return new ObjectName(
                 node.cluster().clusterId(),
-                PieceCopier.folderOf(journal.id()),
+                ObjectName.copiesOf(journal.id()),
                 epoch,
                 epochId,
                 sequence.getAndIncrement());
@@ -197,7 +263,7 @@ final class JournalBackups {
         Set<ObjectName> needed = Stream.concat(oldest.copies().stream(), inUse.stream())
                 .map(CopyObject::name)
                 .collect(Collectors.toSet());
-        String copies = ObjectName.folder(node.cluster().clusterId(), PieceCopier.folderOf(journal.id()));
+        String copies = ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
         return BackupFolder.listAll(bucket.bucket(), copies).thenCompose(listed -> {
             List<String> keys = listed.stream()
                     .flatMap(each -> ObjectName.parse(each.key()).stream())

@@ -3,31 +3,37 @@ package quire.feature.tiering.backup;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.TierEntry;
+import quire.model.PieceIds;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.MalformedException;
 import quire.model.entry.SavedPiece;
+import quire.model.entry.Section;
+import quire.spi.PieceView;
 
 /**
  * One journal's backup. It names messages in the bucket, and holds none.
  *
- * @param waitedMillis every message that was older than this is in it
+ * @param completeMillis the wall time before which it has every message that was to be saved
  * @param nextSequence the copies of its epoch that have lower numbers were made before it
  * @param tiers the journal's map, which names the tiered batches
  * @param copies the objects with the batches of pieces that aren't tiered
- * @param lingering pieces that the journal has freed, but that the backup of their partition's open piece may still list
+ * @param entries what the features keep for the journal as a whole
  */
 record Manifest(
-        long waitedMillis,
+        long completeMillis,
         long nextSequence,
         TierEntry.Restored tiers,
         List<List<Extent>> recent,
         List<SavedPiece> pieces,
         List<CopyObject> copies,
-        List<Lingering> lingering) {
+        List<Section> entries) {
     /** @param extents all that it has, whether or not they are still wanted */
     record CopyObject(long madeMillis, List<Extent> extents) {
         ObjectName name() {
@@ -39,28 +45,45 @@ record Manifest(
         }
 
         static CopyObject read(ByteReader in) {
-            return new CopyObject(in.int64(), Extent.decode(in.view()));
+            var object = new CopyObject(in.int64(), Extent.decode(in.view()));
+            if (object.extents.isEmpty()) {
+                throw new MalformedException("a backup lists a copy without extents");
+            }
+            return object;
         }
     }
 
-    /** The piece is among the manifest's, as it was before this journal time. */
-    record Lingering(long pieceId, long sinceMillis) {
-        void write(ByteWriter out) {
-            out.int64(pieceId).int64(sinceMillis);
-        }
+    /**
+     * What a leader needs of its journal's latest backup.
+     *
+     * @param whole by id, the pieces that were saved to their ends, or that list cleaned copies
+     */
+    record Legacy(long completeMillis, Map<Long, SavedPiece> whole, List<CopyObject> copies) {
+        static final Legacy NONE = new Legacy(0, Map.of(), List.of());
 
-        static Lingering read(ByteReader in) {
-            return new Lingering(in.int64(), in.int64());
+        @Nullable
+        SavedPiece of(PieceView piece) {
+            return whole.get(piece.id()) instanceof SavedPiece saved && saved.bornMillis() == piece.bornMillis()
+                    ? saved
+                    : null;
         }
     }
 
-    /** What the next backup needs of this one. */
-    record Legacy(List<SavedPiece> compacted, List<CopyObject> copies, List<Lingering> lingering) {
-        static final Legacy NONE = new Legacy(List.of(), List.of(), List.of());
+    Legacy legacy() {
+        Map<PieceKey, Long> copiedEnds = copies.stream()
+                .flatMap(object -> object.extents().stream())
+                .collect(Collectors.toMap(Extent::piece, extent -> extent.span().endOffset(), Math::max));
+        Map<Long, SavedPiece> whole = pieces.stream()
+                .filter(saved -> PieceIds.isCopy(saved.id())
+                        || saved.piece().lastCopy() != null
+                        || copiedEnds.getOrDefault(new PieceKey(saved.id(), saved.bornMillis()), -1L)
+                                == saved.extent().endOffset())
+                .collect(Collectors.toMap(SavedPiece::id, saved -> saved, (first, _) -> first));
+        return new Legacy(completeMillis, whole, copies);
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {
-        return new Manifest(waitedMillis, sequence, tiers, recent, pieces, objects, lingering);
+        return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries);
     }
 
     static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
@@ -70,13 +93,13 @@ record Manifest(
     }
 
     void write(ByteWriter out) {
-        out.int64(waitedMillis)
+        out.int64(completeMillis)
                 .int64(nextSequence)
                 .struct(tiers, TierEntry.Restored::write)
                 .list(recent, (directory, o) -> o.bytes(Extent.encode(directory).array()))
                 .structs(pieces, SavedPiece::write)
                 .structs(copies, CopyObject::write)
-                .structs(lingering, Lingering::write);
+                .structs(entries, Section::write);
     }
 
     static Manifest read(ByteReader in) {
@@ -87,6 +110,6 @@ record Manifest(
                 in.list(i -> Extent.decode(i.view())),
                 in.structs(SavedPiece::read),
                 in.structs(CopyObject::read),
-                in.structs(Lingering::read));
+                in.structs(Section::read));
     }
 }

@@ -18,9 +18,6 @@ import quire.spi.ReplicaView;
 
 /** Copies ranges of untiered pieces from the disk into objects, one object at a time. It fails if a trim overtakes it. */
 final class PieceCopier {
-    /** Copies lie in a folder of their own, out of the way of the journal's sweep for orphans. */
-    private static final int FIRST_FOLDER = 100_000_000;
-
     private static final int READ_BYTES = 4 << 20;
 
     private final BucketService bucket;
@@ -44,11 +41,6 @@ final class PieceCopier {
         this.nowMillis = nowMillis;
         this.left = new ArrayDeque<>(missing);
         this.made = made;
-    }
-
-    /** What stands for the journal in the names of its copies. */
-    static int folderOf(int journal) {
-        return FIRST_FOLDER + journal;
     }
 
     CompletableFuture<Void> run() {

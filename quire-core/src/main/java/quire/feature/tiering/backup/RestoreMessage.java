@@ -1,12 +1,14 @@
 package quire.feature.tiering.backup;
 
+import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
+import quire.model.codec.ByteReader;
 import quire.model.metadata.CommitFloor;
 import quire.spi.MessageFamily;
 
-/** The node that runs a restore has each journal's leader load its backup. */
+/** The node that runs a restore has each journal's leader load its backup. Leaders also ask each other what they have saved. */
 public sealed interface RestoreMessage extends Message {
     @Override
     default Lane lane() {
@@ -25,7 +27,18 @@ public sealed interface RestoreMessage extends Message {
     record BackupLoaded(long id, String failure, CommitFloor reached, long completeMillis, long bytes)
             implements RestoreMessage, PeerReply {}
 
+    /** It is answered only if each of these cleaned copies is in the journal's latest backup, or has been dropped. */
+    record AwaitSaved(int journal, long id, List<Long> copyIds) implements RestoreMessage, JournalMessage {}
+
+    record Saved(long id) implements RestoreMessage, PeerReply {}
+
     MessageFamily<RestoreMessage> FAMILY = new MessageFamily<>(RestoreMessage.class, 184, 191)
+            .add(
+                    186,
+                    AwaitSaved.class,
+                    (m, out) -> out.int32(m.journal()).int64(m.id()).list(m.copyIds(), (id, o) -> o.int64(id)),
+                    in -> new AwaitSaved(in.int32(), in.int64(), in.list(ByteReader::int64)))
+            .add(187, Saved.class, (m, out) -> out.int64(m.id()), in -> new Saved(in.int64()))
             .add(
                     184,
                     LoadBackup.class,

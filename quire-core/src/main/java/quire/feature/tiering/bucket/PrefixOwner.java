@@ -14,15 +14,23 @@ import quire.spi.BucketException;
  */
 public final class PrefixOwner {
     private static final String FOLDER = "owner/";
+    private static final String HEIRS = "heir/";
 
     private PrefixOwner() {}
 
     /** Lists, writes and reads, so it also shows that the login may do those. */
     public static CompletableFuture<Void> claim(Bucket bucket, long clusterId) {
-        String self = "%016x".formatted(clusterId);
+        String self = nameOf(clusterId);
         String key = FOLDER + self;
         ByteBuffer mark = US_ASCII.encode("A Quire cluster keeps its old messages under this prefix.\n");
-        return owners(bucket)
+        return heirs(bucket)
+                .thenCompose(heirs -> {
+                    if (!heirs.isEmpty()) {
+                        throw misconfigured("the prefix has been taken over by cluster " + heirs.getFirst()
+                                + ", which was restored from it");
+                    }
+                    return owners(bucket);
+                })
                 .thenCompose(owners -> {
                     if (!owners.isEmpty() && !owners.contains(self)) {
                         throw misconfigured(
@@ -40,9 +48,29 @@ public final class PrefixOwner {
 
     /** The clusters that have claimed it, by their ids in hexadecimal. */
     public static CompletableFuture<List<String>> owners(Bucket bucket) {
-        return bucket.list(FOLDER, "")
+        return marks(bucket, FOLDER);
+    }
+
+    /** The restored clusters that have taken it over. */
+    public static CompletableFuture<List<String>> heirs(Bucket bucket) {
+        return marks(bucket, HEIRS);
+    }
+
+    /** From then on nobody can restore from the prefix, and its owner's nodes don't use it if they start again. */
+    public static CompletableFuture<Void> inherit(Bucket bucket, long clusterId) {
+        return bucket.put(
+                HEIRS + nameOf(clusterId),
+                List.of(US_ASCII.encode("A restored Quire cluster has taken this prefix over.\n")));
+    }
+
+    public static String nameOf(long clusterId) {
+        return "%016x".formatted(clusterId);
+    }
+
+    private static CompletableFuture<List<String>> marks(Bucket bucket, String folder) {
+        return bucket.list(folder, "")
                 .thenApply(marks -> marks.stream()
-                        .map(mark -> mark.key().substring(FOLDER.length()))
+                        .map(mark -> mark.key().substring(folder.length()))
                         .toList());
     }
 

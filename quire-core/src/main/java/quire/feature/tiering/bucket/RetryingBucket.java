@@ -76,12 +76,23 @@ final class RetryingBucket implements Bucket {
 
     @Override
     public CompletableFuture<List<Listed>> list(String startingWith, String after) {
-        return new Call<>(BucketTraffic.Request.LIST, startingWith, 0, () -> bucket.list(startingWith, after)).start();
+        return new Call<>(
+                        BucketTraffic.Request.LIST,
+                        startingWith,
+                        0,
+                        () -> holderOf(startingWith).list(startingWith, after))
+                .start();
     }
 
+    /** The keys must all be of one cluster. */
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        return new Call<>(BucketTraffic.Request.DELETE, keys.size() + " objects", 0, () -> bucket.delete(keys)).start();
+        return new Call<>(
+                        BucketTraffic.Request.DELETE,
+                        keys.size() + " objects",
+                        0,
+                        () -> holderOf(keys.isEmpty() ? "" : keys.getFirst()).delete(keys))
+                .start();
     }
 
     @Override
@@ -89,7 +100,7 @@ final class RetryingBucket implements Bucket {
         return new RetryingBucket(bucket.under(prefix), random, traffic, restoration, open);
     }
 
-    /** A restored cluster reads its predecessors' objects where they lie. Their keys begin with their cluster's id. */
+    /** A restored cluster finds its predecessors' objects where they lie. Their keys begin with their cluster's id. */
     private Bucket holderOf(String key) {
         for (Restoration.Source source : restoration.get().sources()) {
             if (key.startsWith(HexFormat.of().toHexDigits(source.clusterId()))) {

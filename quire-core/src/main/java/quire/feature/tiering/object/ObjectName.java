@@ -3,6 +3,7 @@ package quire.feature.tiering.object;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -15,6 +16,23 @@ import quire.model.codec.ByteWriter;
 public record ObjectName(long clusterId, int journal, int epoch, long epochId, long sequence) {
     private static final Pattern KEY =
             Pattern.compile("([0-9a-f]{16})/([0-9]{1,9})/([0-9a-f]{8})-([0-9a-f]{16})-([0-9a-f]{16})");
+
+    /** Backups' copies of untiered pieces lie in a folder of their own, out of the way of the journal's sweep for orphans. */
+    private static final int FIRST_FOLDER_OF_COPIES = 100_000_000;
+
+    /** What stands for the journal in the names of its backups' copies. */
+    public static int copiesOf(int journal) {
+        return FIRST_FOLDER_OF_COPIES + journal;
+    }
+
+    public boolean isCopy() {
+        return journal >= FIRST_FOLDER_OF_COPIES;
+    }
+
+    /** The journal's own, and that of its backups' copies. */
+    public static Stream<String> folders(long clusterId, int journal) {
+        return Stream.of(folder(clusterId, journal), folder(clusterId, copiesOf(journal)));
+    }
 
     /** A journal's keys are listed in the order of their epochs, and within one in the order in which they were written. */
     public String key() {

@@ -11,6 +11,7 @@ import quire.model.entry.Payload;
 import quire.model.entry.SavedPiece;
 import quire.partition.JournalState;
 import quire.spi.JournalStateMachine;
+import quire.spi.JournalStateMachine.Scope;
 import quire.spi.JournalView;
 import quire.spi.PieceView;
 import quire.spi.SparseRows;
@@ -28,6 +29,7 @@ import quire.spi.StateMachineType;
  * bytes         uploaded (8), stored (8)
  * lacks evicted (1)
  * live bytes    (8), whether or not the rest has changed
+ * rebuilt at    (8), likewise
  * </pre>
  */
 public final class Tiers implements JournalStateMachine {
@@ -59,6 +61,7 @@ public final class Tiers implements JournalStateMachine {
     private long uploadedBytes;
     private long storedBytes;
     private long liveBytes;
+    private long rebuiltPosition;
     private boolean lacksEvictedBatches;
     private boolean isChanged;
 
@@ -103,6 +106,11 @@ public final class Tiers implements JournalStateMachine {
         return storedBytes;
     }
 
+    /** Of the entry that last replaced the whole map, or 0. */
+    public long rebuiltPosition() {
+        return rebuiltPosition;
+    }
+
     /** The size of the retained ones. */
     public long liveBytes() {
         return liveBytes;
@@ -139,7 +147,7 @@ public final class Tiers implements JournalStateMachine {
             case TierEntry.Tiered tiered -> add(tiered.extents(), entry.epoch());
             case TierEntry.MapChanged change -> change(change, entry);
             case TierEntry.ObjectsDeleted(long end) -> retirements = retirements.deletedTo(end);
-            case TierEntry.MapRebuilt rebuilt -> replaceMap(rebuilt);
+            case TierEntry.MapRebuilt rebuilt -> replaceMap(rebuilt, entry.position());
             case TierEntry.RestoredExtents some -> restore(some);
             case TierEntry.Restored rest -> restore(rest);
         }
@@ -223,7 +231,8 @@ public final class Tiers implements JournalStateMachine {
                 && piece.localStart() > Math.max(piece.startOffset(), tieredOffset(piece.id()));
     }
 
-    private void replaceMap(TierEntry.MapRebuilt rebuilt) {
+    private void replaceMap(TierEntry.MapRebuilt rebuilt, long position) {
+        rebuiltPosition = position;
         map = new TierMap(map.version() + 1, rebuilt.runs(), List.of());
         storedBytes = rebuilt.storedBytes();
         retirements = retirements.deletedTo(retirements.end());
@@ -282,7 +291,7 @@ public final class Tiers implements JournalStateMachine {
                     .int64(storedBytes)
                     .bool(lacksEvictedBatches);
         }
-        out.int64(liveBytes);
+        out.int64(liveBytes).int64(rebuiltPosition);
         isChanged &= scope == Scope.WHOLE;
     }
 
@@ -298,5 +307,6 @@ public final class Tiers implements JournalStateMachine {
             lacksEvictedBatches = in.bool();
         }
         liveBytes = in.int64();
+        rebuiltPosition = in.int64();
     }
 }

@@ -2,11 +2,13 @@ package quire.feature.tiering.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import quire.feature.tiering.object.ObjectName;
 
 /** Lists a journal's objects. The listing may leave some out, so nothing is taken for absent on its word. */
@@ -15,9 +17,23 @@ final class FolderListing {
 
     private FolderListing() {}
 
-    /** The visitor gets a page at a time. Keys that aren't objects' names are passed over. */
-    static CompletableFuture<Void> forEachPage(LeaderTerm term, Function<List<Found>, CompletableFuture<?>> visitor) {
-        String folder = ObjectName.folder(term.clusterId(), term.journal.id());
+    /**
+     * The visitor gets a page at a time. Keys that aren't objects' names are passed over.
+     *
+     * @param isSourceWanted picks, by their ids, the restored cluster's predecessors whose objects are listed too
+     */
+    static CompletableFuture<Void> forEachPage(
+            LeaderTerm term, LongPredicate isSourceWanted, Function<List<Found>, CompletableFuture<?>> visitor) {
+        List<String> folders = new ArrayList<>(List.of(ObjectName.folder(term.clusterId(), term.journal.id())));
+        term.restoration().sources().stream()
+                .filter(source -> isSourceWanted.test(source.clusterId()))
+                .flatMap(source -> ObjectName.folders(source.clusterId(), term.journal.id()))
+                .forEach(folders::add);
+        return term.forEach(folders, folder -> forEachPageOf(term, folder, visitor));
+    }
+
+    private static CompletableFuture<Void> forEachPageOf(
+            LeaderTerm term, String folder, Function<List<Found>, CompletableFuture<?>> visitor) {
         var after = new AtomicReference<>("");
         return term.repeat(() -> term.bucket
                 .bucket()

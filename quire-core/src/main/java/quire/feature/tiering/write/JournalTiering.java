@@ -36,6 +36,10 @@ final class JournalTiering implements JournalPart {
                         service.bucket.settings().localMillis()));
     }
 
+    long untieredSinceMillis() {
+        return backlog.untieredSinceMillis();
+    }
+
     void reconsiderTopics() {
         backlog.reconsiderTopics();
     }

@@ -20,6 +20,7 @@ import quire.feature.tiering.state.Tiers;
 import quire.model.Ticks;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
+import quire.model.metadata.Restoration;
 import quire.partition.JournalState;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
@@ -71,6 +72,11 @@ final class LeaderTerm {
     /** Any thread may ask. */
     long clusterId() {
         return service.node.cluster().clusterId();
+    }
+
+    /** Any thread may ask. */
+    Restoration restoration() {
+        return service.node.cluster().restoration();
     }
 
     /** Any thread may ask. */

@@ -86,14 +86,17 @@ final class MapPass {
     private CompletableFuture<Void> compareWithListing() {
         List<ObjectName> strangers = new ArrayList<>();
         Set<ObjectName> unlisted = uses.values().stream()
-                .filter(use -> !use.isDead() && use.name.clusterId() == term.clusterId())
+                .filter(use -> !use.isDead())
                 .map(use -> use.name)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        return FolderListing.forEachPage(term, page -> {
+        boolean ownsSources = term.restoration().ownsSources();
+        Set<Long> usedClusters = unlisted.stream().map(ObjectName::clusterId).collect(Collectors.toSet());
+        return FolderListing.forEachPage(term, source -> ownsSources || usedClusters.contains(source), page -> {
                     for (FolderListing.Found found : page) {
                         unlisted.remove(found.name());
                         if (!uses.containsKey(found.name())
                                 && !otherwiseKnown.contains(found.name())
+                                && (ownsSources || found.name().clusterId() == term.clusterId())
                                 && strangers.size() < MAX_ORPHANS) {
                             strangers.add(found.name());
                         }
@@ -110,7 +113,8 @@ final class MapPass {
     private boolean canNeverCount(ObjectName object) {
         boolean isClosed =
                 object.epoch() < term.epoch || (object.epoch() == term.epoch && object.sequence() < openSequence);
-        return isClosed && term.state.epochId(object.epoch()) == object.epochId();
+        return object.clusterId() != term.clusterId()
+                || (isClosed && term.state.epochId(object.epoch()) == object.epochId());
     }
 
     private CompletableFuture<?> noteIfLost(ObjectName object) {
@@ -161,6 +165,8 @@ final class MapPass {
         if (isThorough && !isCutShort) {
             marks = marks.withPassAt(beganMillis);
         }
-        return edit.isEmpty() ? completedFuture(null) : edit.writeAll(marks);
+        boolean hasInheritedRun = term.restoration().ownsSources()
+                && edit.map.runs().stream().anyMatch(run -> run.object().clusterId() != term.clusterId());
+        return edit.isEmpty() && !hasInheritedRun ? completedFuture(null) : edit.writeAll(marks);
     }
 }

@@ -58,7 +58,7 @@ final class MapRebuild {
 
     private CompletableFuture<Void> rebuild() {
         var out = new RunUploads(term);
-        return FolderListing.forEachPage(term, page -> term.forEach(page, this::readDirectory))
+        return FolderListing.forEachPage(term, _ -> true, page -> term.forEach(page, this::readDirectory))
                 .thenComposeAsync(
                         _ -> {
                             term.state.partitions().stream()

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import quire.feature.tiering.object.Extent;
@@ -55,22 +57,21 @@ final class ObjectCollector {
                 .toList();
         Predicate<Extent> isBeforeEnd =
                 row -> row.piece().equals(Retirements.PIECE) && row.span().endOffset() <= end;
-        List<String> keys = new ArrayList<>();
+        Map<Long, List<String>> keysByCluster = new TreeMap<>();
+        boolean ownsSources = term.restoration().ownsSources();
         return new MapScan(term, runs, List.of(), piece -> piece.equals(Retirements.PIECE) ? from : 0)
                 .whileWanted(rows -> {
                     rows.stream()
                             .takeWhile(isBeforeEnd)
                             .filter(row -> row.span().endOffset() > from)
                             .map(row -> row.place().object())
-                            // A restored cluster only borrows its predecessor's objects, which that one may still be
-                            // using.
-                            .filter(object -> object.clusterId() == term.clusterId())
-                            .forEach(object -> keys.add(object.key()));
+                            .filter(object -> ownsSources || object.clusterId() == term.clusterId())
+                            .forEach(object -> keysByCluster
+                                    .computeIfAbsent(object.clusterId(), _ -> new ArrayList<>())
+                                    .add(object.key()));
                     return completedFuture(isBeforeEnd.test(rows.getLast()));
                 })
-                .thenCompose(_ -> keys.isEmpty()
-                        ? completedFuture(null)
-                        : term.bucket.bucket().delete(keys))
+                .thenCompose(_ -> term.forEach(keysByCluster.values(), term.bucket.bucket()::delete))
                 .thenComposeAsync(_ -> term.commit(new TierEntry.ObjectsDeleted(end)), term.engine);
     }
 }

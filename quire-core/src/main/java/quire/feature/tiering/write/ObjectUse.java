@@ -27,6 +27,8 @@ final class ObjectUse {
 
     ObjectUse(ObjectName name) {
         this.name = name;
+        // A restored map lists only the wanted extents of a backup's copy, and the rest may be a deleted topic's.
+        this.mustBeErased = name.isCopy();
     }
 
     void count(Extent extent, JournalView state, RetentionClasses classes) {

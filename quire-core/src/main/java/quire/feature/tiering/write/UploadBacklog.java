@@ -40,6 +40,9 @@ final class UploadBacklog {
 
         long sinceMillis;
 
+        /** No later than the first batch that is not tiered, even if that is under way or has lost its place in the line. */
+        long untieredMillis;
+
         /** Where the uploads that are under way end. */
         long takenOffset;
 
@@ -103,7 +106,7 @@ final class UploadBacklog {
         Arrays.setAll(queues, _ -> new Queue());
         for (Partition piece : replica.state().partitions()) {
             if (!PieceIds.isAnnex(piece.id()) && untieredBytes(piece) > 0) {
-                recount(add(piece.id()), piece.oldestMillis());
+                recount(add(piece.id(), piece.oldestMillis()), piece.oldestMillis());
             }
         }
     }
@@ -112,10 +115,7 @@ final class UploadBacklog {
         switch (entry.payload()) {
             case Payload.Batch(long id, BatchBytes bytes)
             when !PieceIds.isAnnex(id) -> onBatch(id, bytes.length(), entry.timeMillis());
-            case TierEntry.Tiered tiered ->
-                tiered.extents()
-                        .forEach(extent ->
-                                recount(extent.piece().pieceId(), extent.span().lastMillis()));
+            case TierEntry.Tiered tiered -> tiered.extents().forEach(this::onTiered);
             case Payload.Trims(var trims) -> trims.forEach(trim -> recount(trim.partitionId(), trim.oldestMillis()));
             case Payload.TrimSealed(var trims) ->
                 trims.forEach(trim -> recount(trim.partitionId(), trim.oldestMillis()));
@@ -131,12 +131,23 @@ final class UploadBacklog {
             row.bytes += sizeBytes;
             row.queue.bytes += sizeBytes;
         } else {
-            recount(row == null ? add(pieceId) : row, timeMillis);
+            recount(row == null ? add(pieceId, timeMillis) : row, timeMillis);
         }
     }
 
-    private Row add(long pieceId) {
+    private void onTiered(Extent extent) {
+        if (rows.get(extent.piece().pieceId()) instanceof Row row) {
+            if (replica.state().machine(Tiers.TYPE).tieredOffset(row.pieceId)
+                    == extent.span().endOffset()) {
+                row.untieredMillis = extent.span().lastMillis();
+            }
+            recount(row, extent.span().lastMillis());
+        }
+    }
+
+    private Row add(long pieceId, long firstMillis) {
         var row = new Row(pieceId, queues[classes.of(pieceId)]);
+        row.untieredMillis = firstMillis;
         rows.put(pieceId, row);
         return row;
     }
@@ -193,6 +204,15 @@ final class UploadBacklog {
     /** {@code Long.MAX_VALUE} if nothing waits. */
     long oldestMillis() {
         return tiered().mapToLong(Queue::oldestMillis).min().orElseThrow();
+    }
+
+    /** Unlike {@link #oldestMillis}, it visits every piece that waits, and goes by the topics as they are now. */
+    long untieredSinceMillis() {
+        return rows.values().stream()
+                .filter(row -> classes.of(row.pieceId) != RetentionClasses.UNTIERED)
+                .mapToLong(row -> row.untieredMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private Stream<Queue> tiered() {

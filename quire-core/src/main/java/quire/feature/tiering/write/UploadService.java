@@ -2,6 +2,7 @@ package quire.feature.tiering.write;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
@@ -105,6 +106,11 @@ public final class UploadService implements NodeService {
     /** The latest since the node started. */
     public @Nullable Throwable unexpectedFailure() {
         return unexpectedFailure;
+    }
+
+    /** No batch that waits for its upload is older than this journal time, which is {@code Long.MAX_VALUE} if none waits. For the engine thread. */
+    public long untieredSinceMillis(int journal) {
+        return Objects.requireNonNull(node.part(journal, JournalTiering.class)).untieredSinceMillis();
     }
 
     /** For the engine thread. */

@@ -1,0 +1,31 @@
+# Restoring from backups of different moments
+<!-- index: Storage | backups wait for the copies that they name, each states how complete it is, and an operator takes over the old prefix -->
+
+**Problem.** Restores had been tested only with a few stories, which repeated the command's steps by hand, and in which the new cluster had the old one's id.
+Now half of the simulator's schedules with a bucket keep it as it is at a random moment, run the real command on that, and hold the result to the time that it states.
+
+## What was wrong
+| found by | fault |
+|---|---|
+| Reading, then a story | A compacted partition that was cleaned and then moved between two backups **came back empty**. Its new journal's backup listed a copy that the old journal's lacked, and the audit recorded a gap |
+| Reading, then a story | A queue counted unfinished messages beyond its restored partition's end |
+| 3 of 180 schedules, then 7 of 600 | The stated time was too late. It subtracted a journal's time from the wall clock, though the first stands still without a leader. It also took a catalog whose floor hadn't passed a backup as proof that the journal was idle. A floor is only a lower bound, and an idle journal may have uploads waiting |
+| 1 of 600 | A backup inherited its predecessor's stated time though it had shrunk. That went once a rebuilt map ended the inheritance |
+| Fuzzing | A manifest with an empty copy threw an unchecked exception |
+
+## Compacted partitions that move
+| option | verdict |
+|---|---|
+| Keep freed sources in manifests for an hour (the first design) | Covers only a source's journal that is ahead, and not one that is behind. Removed |
+| Swap a copy in, or move, only once it is saved | A bucket that is down would stop compaction and moves |
+| Have the audit fall back to an earlier piece | After other losses that would discard acknowledged messages, so the audit would need two modes |
+| Decide at loading, by the backups' wall times | Rests on clocks |
+| **Leave the piece out until its copies are saved, and free sources only after that** | Chosen. It costs one question for each moved compacted piece. A copy is saved within five minutes and the piece at once after that, so the ten minutes hold |
+
+## Idle journals
+Asking every journal for a proof at each catalog backup would have needed another message and another format. Instead a journal writes a manifest whenever the metadata has changed,
+which it does in any cluster with traffic. That is at most one PUT for each journal in five minutes, 1.7 a second for 500 journals. An idle cluster still writes nothing.
+
+## The old prefix
+Taking it over at the restore, or by itself after twelve hours, was rejected. An idle cluster writes nothing, so nothing can show that the old one is gone, and a trial restore would then destroy a live cluster's history.
+So an operator says so, and `quire status` warns until then. Copying everything out would have cost a petabyte's transfer at the target. The passes that exist do the rest: they list the old folders too, and take whatever the map lacks for an orphan.

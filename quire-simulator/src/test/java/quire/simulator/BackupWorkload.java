@@ -1,0 +1,195 @@
+package quire.simulator;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.state.Tiers;
+import quire.feature.tiering.write.Timetable;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Catalog;
+import quire.model.metadata.CatalogImage;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.RestoreStep;
+import quire.model.metadata.Topic;
+import quire.spi.BucketSettings;
+
+/**
+ * In the schedules that have backups: keeps the bucket as it is at one moment amid the faults, as if every disk were lost then.
+ * In the end a new cluster is restored from that, and must have all that it says it has.
+ */
+final class BackupWorkload implements Workload {
+    /** One partition at that moment. */
+    private record Held(SimulatedPartition partition, List<KeyedRecord> written, Set<KeyedRecord> survivors) {}
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final RandomStream random;
+
+    /** The numbers of topics that have at some time kept their messages too briefly to have them saved. */
+    private final Set<Long> unsaved = new HashSet<>();
+
+    private @Nullable Remains remains;
+    private List<Held> held = List.of();
+
+    BackupWorkload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.random = world.stream("backups");
+        if (cluster.blueprint.bucket instanceof BucketSettings settings) {
+            cluster.consensus.afterEachCommit(() -> noteUnsaved(settings.localMillis()));
+        }
+    }
+
+    @Override
+    public void start() {
+        if (cluster.blueprint.bucket instanceof BucketSettings settings
+                && settings.backupMillis() > 0
+                && remains == null) {
+            world.after(random.between(3 * World.SECOND, 20 * World.SECOND), this::keepTheBucket);
+        }
+    }
+
+    @Override
+    public void stop() {}
+
+    private void keepTheBucket() {
+        if (remains != null
+                || cluster.bucketWatch().hasSpoiledAny()
+                || !Remains.of(cluster).hasBackups()) {
+            return;
+        }
+        world.note(() -> "PHASE the bucket is kept for a restore");
+        remains = Remains.of(cluster);
+
+        held = cluster.partitions().stream()
+                .filter(partition -> partition.exists() && partition.keepsPromises())
+                .filter(partition -> !unsaved.contains(partition.topic().number()))
+                .map(BackupWorkload::held)
+                .toList();
+    }
+
+    private void noteUnsaved(long localMillis) {
+        Catalog catalog = cluster.consensus.committed().catalog();
+        for (Topic topic : catalog.topics()) {
+            long keptMillis = catalog.tenants().retentionMillis(topic);
+            if (!topic.cleanup().compacts() && keptMillis >= 0 && keptMillis <= localMillis) {
+                unsaved.add(topic.number());
+            }
+        }
+    }
+
+    private static Held held(SimulatedPartition partition) {
+        PartitionHistory history = partition.history;
+        List<KeyedRecord> written = history.records(history.startOffset(), history.nextOffset());
+        return new Held(
+                partition,
+                written,
+                written.stream()
+                        .filter(record -> history.cleaning.survives(record.offset()))
+                        .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public void audit() {
+        if (remains == null) {
+            return;
+        }
+        Remains.Restored restored =
+                remains.restore(-cluster.blueprint.seed, OptionalLong.empty(), BackupWorkload::keepingAll);
+        long completeAt =
+                (restored.completeMillis() - cluster.wallMillis()) * World.MILLI + world.now() - 5 * World.MILLI;
+        world.note(() -> "PHASE restored, and said to be complete up to " + completeAt / 1e6);
+        Map<Long, NavigableMap<Long, KeyedRecord>> read = readAll(restored.cluster());
+        held.forEach(each -> check(each, read.getOrDefault(each.partition().id(), new TreeMap<>()), completeAt));
+        if (random.chance(0.3)) {
+            loseTheMapsAndTakeOver(restored.cluster(), read);
+        }
+    }
+
+    /** Otherwise retention and compaction would go on, and hide a loss. */
+    private static RestoreStep keepingAll(RestoreStep step) {
+        return step instanceof RestoreStep.AddRows(CatalogImage.Rows rows)
+                ? new RestoreStep.AddRows(new CatalogImage.Rows(
+                        rows.topics().stream()
+                                .map(topic -> topic.withSettings(Map.of(Topic.RETENTION_MS, "-1")))
+                                .toList(),
+                        List.of(),
+                        List.of(),
+                        List.of()))
+                : step;
+    }
+
+    private static Map<Long, NavigableMap<Long, KeyedRecord>> readAll(SimulatedCluster restored) {
+        Map<Long, NavigableMap<Long, KeyedRecord>> read = new TreeMap<>();
+        restored.partitions().forEach(partition -> read.put(partition.id(), Remains.readAll(partition)));
+        return read;
+    }
+
+    private void check(Held before, NavigableMap<Long, KeyedRecord> read, long completeAt) {
+        PartitionHistory history = before.partition().history;
+        history.checkRecords(List.copyOf(read.values()));
+        Map<String, KeyedRecord> table = CleaningHistory.lastOfEachKey(read.values());
+        Map<String, KeyedRecord> deletions = CleaningHistory.lastOfEachKey(
+                before.written().stream().filter(KeyedRecord::isTombstone).toList());
+        for (KeyedRecord record : before.written()) {
+            if (history.committedAt(record.offset()) >= completeAt) {
+                return;
+            }
+            boolean isReplaced = !(record.key() instanceof String key)
+                    || (table.getOrDefault(key, deletions.get(key)) instanceof KeyedRecord last
+                            && last.offset() >= record.offset());
+            if (!read.containsKey(record.offset()) && (before.survivors().contains(record) || !isReplaced)) {
+                throw world.violation(
+                        "a restore that is complete up to %.3f s lacks %s of %s, from %.3f s",
+                        completeAt / 1e6, record, before.partition(), history.committedAt(record.offset()) / 1e6);
+            }
+            world.reach(
+                    read.containsKey(record.offset()) ? Situation.MESSAGES_RESTORED : Situation.CLEANED_COPY_RESTORED);
+        }
+    }
+
+    private void loseTheMapsAndTakeOver(SimulatedCluster restored, Map<Long, NavigableMap<Long, KeyedRecord>> read) {
+        for (JournalRow row : restored.topology().journals()) {
+            restored
+                    .bucketWatch()
+                    .stateAt(restored.node(row.leader()), row.id())
+                    .machine(Tiers.TYPE)
+                    .map()
+                    .runs()
+                    .stream()
+                    .filter(_ -> random.chance(0.3))
+                    .forEach(run -> restored.bucket()
+                            .objects()
+                            .keySet()
+                            .removeIf(key -> key.endsWith(run.object().key())));
+        }
+        restored.runFor(ofSeconds(2));
+        Remains.takeOver(restored);
+        BucketSettings settings = requireNonNull(restored.blueprint.bucket);
+        restored.runFor(ofMillis(Timetable.of(settings).passMillis() + 2 * settings.backupMillis()));
+        if (!readAll(restored).equals(read)) {
+            throw world.violation("a restored cluster has other messages once it has taken over the old prefix");
+        }
+        restored.partitions().stream()
+                .map(partition -> partition.topic().number())
+                .distinct()
+                .forEach(topic -> restored.administer(new AdminCommand.DeleteTopic(topic)));
+        restored.awaitNone(
+                () -> restored.bucket().objects().keySet().stream()
+                        .filter(key -> key.startsWith(Remains.OLD_PREFIXES) && !key.matches(".*/(owner|heir)/.*"))
+                        .findFirst()
+                        .map(key -> "a restored cluster without topics has left " + key),
+                () -> {});
+        world.reach(Situation.OLD_PREFIX_EMPTIED);
+    }
+}

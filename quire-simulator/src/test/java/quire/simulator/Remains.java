@@ -1,0 +1,123 @@
+package quire.simulator;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import quire.broker.LedJournal;
+import quire.feature.tiering.backup.BackupService;
+import quire.feature.tiering.backup.OperatorErrand;
+import quire.model.metadata.AdminResult;
+import quire.model.metadata.RestoreStep;
+import quire.model.metadata.Route;
+import quire.spi.BucketSettings;
+
+/** What is left of a cluster that has lost every disk. Its objects lie under a prefix of their own, beside those of its predecessors. */
+record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long wallMillis, BucketSettings settings) {
+    static final String OLD_PREFIXES = "old-";
+    private static final Duration LIMIT = ofSeconds(100);
+
+    /** @param completeMillis the wall time before which the restore says that it has every message */
+    record Restored(SimulatedCluster cluster, long completeMillis) {}
+
+    static Remains of(SimulatedCluster cluster) {
+        String prefix = OLD_PREFIXES + cluster.blueprint.clusterId + "/";
+        Map<String, byte[]> objects = new TreeMap<>();
+        cluster.bucket()
+                .objects()
+                .forEach((key, bytes) -> objects.put(key.startsWith(OLD_PREFIXES) ? key : prefix + key, bytes));
+        return new Remains(
+                objects,
+                cluster.blueprint.clusterId,
+                prefix,
+                cluster.wallMillis(),
+                requireNonNull(cluster.blueprint.bucket));
+    }
+
+    boolean hasBackups() {
+        return objects.keySet().stream().anyMatch(key -> key.startsWith(prefix) && key.contains("/catalog/"));
+    }
+
+    /** Runs {@code quire restore} on a new cluster, and kills a node in the middle of that. */
+    Restored restore(long seed, OptionalLong asOfMillis, UnaryOperator<RestoreStep> meddling) {
+        Blueprint blueprint = SimulatedCluster.withNodes(3).seed(seed).bucket(settings);
+        blueprint.clusterId = clusterId + 1;
+        SimulatedCluster cluster = blueprint.start();
+        cluster.setWallClock(Instant.ofEpochMilli(wallMillis).minus(cluster.elapsed()));
+        cluster.bucket().objects().putAll(objects);
+        long completeMillis = backups(cluster)
+                .restore(new Errand(cluster, meddling), prefix, asOfMillis)
+                .run();
+        cluster.runUntil(cluster::hasEndedAnAudit, LIMIT);
+        cluster.runFor(ofSeconds(1));
+        cluster.healAndSettle();
+        return new Restored(cluster, completeMillis);
+    }
+
+    /** As {@code quire tier take-over}. */
+    static void takeOver(SimulatedCluster restored) {
+        restored.runUntil(() -> backups(restored).takeOver(new Errand(restored, UnaryOperator.identity())), LIMIT);
+    }
+
+    private static BackupService backups(SimulatedCluster cluster) {
+        return cluster.node(0).broker().service(BackupService.class);
+    }
+
+    /** Past the checker, which knows nothing of the old cluster's writes. */
+    static NavigableMap<Long, KeyedRecord> readAll(SimulatedPartition partition) {
+        SimulatedCluster cluster = partition.cluster;
+        NavigableMap<Long, KeyedRecord> records = new TreeMap<>();
+        cluster.runUntil(
+                () -> {
+                    if (!partition.isServed()) {
+                        return false;
+                    }
+                    LedJournal led = requireNonNull(partition.ledBy(partition.leader()));
+                    Route route = partition.route();
+                    long offset =
+                            Math.max(led.startOffset(route.pieceId()), records.isEmpty() ? 0 : records.lastKey() + 1);
+                    if (offset >= partition.via(partition.leader()).nextOffset()) {
+                        return true;
+                    }
+                    cluster
+                            .await(led.read(partition.topic(), route, offset, 1 << 20)
+                                    .exceptionally(_ -> List.of()))
+                            .stream()
+                            .flatMap(batch ->
+                                    SimulatedFormat.recordsIn(batch.bytes().array()).stream())
+                            .filter(record -> record.offset() >= offset)
+                            .forEach(record -> records.put(record.offset(), record));
+                    return false;
+                },
+                LIMIT);
+        return records;
+    }
+
+    private record Errand(SimulatedCluster cluster, UnaryOperator<RestoreStep> meddling) implements OperatorErrand {
+        @Override
+        public <T> T await(CompletableFuture<T> step) {
+            cluster.runUntil(step::isDone, LIMIT);
+            return step.join();
+        }
+
+        @Override
+        public AdminResult administer(RestoreStep command) {
+            AdminResult result = await(cluster.node(0).broker().administer(List.of(meddling.apply(command)), 30_000))
+                    .getFirst();
+            if (command instanceof RestoreStep.Begin) {
+                long killMicros = cluster.world.stream("restore").between(5 * World.MILLI, 200 * World.MILLI);
+                cluster.world.after(killMicros, cluster.node(1)::kill);
+                cluster.world.after(killMicros + 2 * World.SECOND, cluster.node(1)::start);
+            }
+            return result;
+        }
+    }
+}
