@@ -1,5 +1,4 @@
 """`quire bench` in the background, and what its clients saw in each second."""
-import json
 import re
 import subprocess
 import sys
@@ -19,7 +18,6 @@ class Load:
         self.rate = options.rate
         self.seconds = []
         self.stop_file = cluster.folder / "stop"
-        self.report = cluster.folder / "bench.json"
         self.log = cluster.folder / "bench.log"
         # A consumer waits on a paused node for its whole timeout, and its messages must outlast that.
         pausing = any(event.startswith(("pause", "cut", "sick")) for event in options.event)
@@ -30,7 +28,7 @@ class Load:
              "--rate", str(options.rate), "--warmup", f"{options.warmup}s", "--duration", "600m",
              "--request-timeout", f"{options.request_timeout}s",
              "--groups", str(options.groups),
-             "--stop-file", self.stop_file, "--json", self.report, *retention, *options.bench],
+             "--stop-file", self.stop_file, "--json", cluster.folder / "bench.json", *retention, *options.bench],
             stderr=subprocess.PIPE, text=True)
         threading.Thread(target=self.follow, daemon=True).start()
 
@@ -67,9 +65,6 @@ class Load:
     def stall_ms(self, since):
         """The longest that a write waited, of those that have been acknowledged since the moment."""
         return max(second.slowest_ms for second in self.since(since))
-
-    def report_of(self, side_load):
-        return json.loads(self.report.read_text())["sideLoads"][side_load]
 
     def finish(self):
         self.stop_file.touch()

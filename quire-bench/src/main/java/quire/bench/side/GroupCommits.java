@@ -123,7 +123,7 @@ final class GroupCommits extends SideLoad {
         private <T> T retry(Function<InetSocketAddress, Optional<T>> attempt) {
             while (true) {
                 if (coordinator == null) {
-                    coordinator = shared.cluster.coordinatorOf(id);
+                    coordinator = shared.cluster.coordinatorOf(id, caller);
                 }
                 Optional<T> answer = attempt.apply(coordinator);
                 if (answer.isPresent()) {

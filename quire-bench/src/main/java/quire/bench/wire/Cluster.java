@@ -157,11 +157,16 @@ public final class Cluster {
     }
 
     public InetSocketAddress coordinatorOf(String group) {
+        return coordinatorOf(group, caller);
+    }
+
+    /** Asks on a client's own connections. */
+    public InetSocketAddress coordinatorOf(String group, RequestSender client) {
         var request = new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group));
         return retry(
                 "find a group's coordinator",
                 patience,
-                broker -> caller.call(broker, request, new FindCoordinatorResponseData())
+                broker -> client.call(broker, request, new FindCoordinatorResponseData())
                         .map(answer -> answer.coordinators().getFirst())
                         .filter(found -> ErrorCodes.succeeded(found.errorCode(), "find the coordinator of " + group))
                         .map(found -> new InetSocketAddress(found.host(), found.port())));

@@ -103,6 +103,10 @@ final class HostedShard implements GroupWork {
         scheduler.housekeeping().execute(this::loadIfPutOff);
     }
 
+    void whenActive(Runnable task) {
+        activated.thenRun(task);
+    }
+
     private void loadIfPutOff() {
         if (putOffLoading instanceof Runnable loading && !closed) {
             putOffLoading = null;

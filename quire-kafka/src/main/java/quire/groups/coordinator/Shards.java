@@ -1,5 +1,6 @@
 package quire.groups.coordinator;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -97,13 +98,18 @@ public final class Shards implements Broker.Listener, AutoCloseable {
 
     private synchronized void followLeadership(int journal) {
         LedJournal led = broker.led(journal);
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<Void>> loadings = new ArrayList<>();
         for (int index : layout.shardsIn(journal)) {
             if (shards.containsKey(index) || (led != null && led.nextOffset(topic.partitionId(index)) > 0)) {
-                shards.computeIfAbsent(index, Shard::new).follow(led);
+                shards.computeIfAbsent(index, Shard::new).follow(led).ifPresent(loadings::add);
             }
         }
         // Last, since a listing takes a followed journal's other shards to be empty.
         followed.compute(journal, (_, _) -> led);
+        if (!loadings.isEmpty()) {
+            Futures.all(loadings).thenRun(() -> LOG.info("Loaded the groups of journal {}: {} shards in {} ms", journal, loadings.size(), (System.nanoTime() - startNanos) / 1_000_000));
+        }
     }
 
     /** Null unless this node leads its journal. */
@@ -280,16 +286,19 @@ public final class Shards implements Broker.Listener, AutoCloseable {
             host(started).startEmpty();
         }
 
-        void follow(@Nullable LedJournal journal) {
+        /** Gives the end of the loading that this begins, if any. */
+        Optional<CompletableFuture<Void>> follow(@Nullable LedJournal journal) {
             if (tenure != null && tenure.journal == journal) {
-                return;
+                return Optional.empty();
             }
             unload();
             Tenure started = journal == null ? null : new Tenure(journal);
             tenure = started;
-            if (started != null) {
-                settled.thenRunAsync(() -> load(started), housekeeping);
+            if (started == null) {
+                return Optional.empty();
             }
+            settled.thenRunAsync(() -> load(started), housekeeping);
+            return Optional.of(started.loaded);
         }
 
         private void load(Tenure loader) {
@@ -304,6 +313,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
             var log = new ShardLog(broker, loader.journal, topic, index, memory, housekeeping, inDoubt, onLogFailure);
             var shard = new HostedShard(index, log, library, memory, catalog, removals);
             hosted = shard;
+            shard.whenActive(() -> loader.loaded.complete(null));
             return new ShardLoader(
                     shard, library, catalog, loader.unloadable, failure -> loadAgain(loader, attempt, failure));
         }
@@ -360,6 +370,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         final LedJournal journal;
         final Set<String> unloadable = new HashSet<>();
         final AtomicInteger failedReads = new AtomicInteger();
+        final CompletableFuture<Void> loaded = new CompletableFuture<>();
         int attempts;
         int checks;
         int checksBeforeReload = 1;

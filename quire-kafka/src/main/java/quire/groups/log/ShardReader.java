@@ -44,7 +44,8 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
         if (offset >= endOffset) {
             return CompletableFuture.completedFuture(null);
         }
-        return journal.read(topic, route(), offset, PIECE_BYTES)
+        // Commits wait for a loading, and the pace of backlogs is at its lowest just after a failover.
+        return journal.readForWrite(topic, route(), offset, PIECE_BYTES)
                 .thenComposeAsync(
                         batches -> {
                             List<Record> records = recordsOf(batches, offset, endOffset);
