@@ -5,6 +5,8 @@ import quire.feature.compaction.CompactionFeature;
 import quire.feature.moves.MovesFeature;
 import quire.feature.producers.ProducersFeature;
 import quire.feature.queues.QueuesFeature;
+import quire.feature.quotas.HoldingsExchange;
+import quire.feature.quotas.QuotasFeature;
 import quire.feature.retention.RetentionFeature;
 import quire.feature.tiering.backup.BackupFeature;
 import quire.feature.tiering.status.TierInspector;
@@ -27,6 +29,8 @@ public final class Features {
             new MovesFeature(), // messages 112 to 127
             new QueuesFeature(), // messages 208 to 223
             new TransactionsFeature(), // messages 240 to 251
+            new QuotasFeature(), // messages 144 to 151
+            HoldingsExchange::new,
             new UsageFeature()); // messages 128 to 143
 
     private Features() {}

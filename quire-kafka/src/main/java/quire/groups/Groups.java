@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import quire.broker.Broker;
+import quire.feature.quotas.GroupHoldings;
 import quire.groups.api.CompleteListing;
 import quire.groups.api.FindCoordinatorApi;
 import quire.groups.api.GroupAdminApis;
@@ -17,7 +18,6 @@ import quire.groups.api.OffsetFetchApi;
 import quire.groups.api.ShardListings;
 import quire.groups.api.ShareOffsetApis;
 import quire.groups.coordinator.Coordinator;
-import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.FrontDoor;
@@ -44,8 +44,7 @@ public final class Groups implements AutoCloseable {
             long memoryBytes,
             LongSupplier nanoClock) {
         MemberTables.rehash();
-        memory = new GroupMemory(
-                broker.cluster().catalog().tenants(), memoryBytes, () -> Shards.nodesStoodInFor(broker));
+        memory = new GroupMemory(broker.cluster().catalog().tenants(), memoryBytes);
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
         omissions = new UnadvertisedBrokers(nanoClock);
         var listings = new ShardListings(broker, coordinator);
@@ -101,6 +100,16 @@ public final class Groups implements AutoCloseable {
     /** For the server to fill, since listings of groups go by it. */
     public UnadvertisedBrokers omissions() {
         return omissions;
+    }
+
+    /** For the engine to share with other nodes. Until it does, this node counts only its own groups. */
+    public GroupHoldings holdings() {
+        return memory.holdings();
+    }
+
+    /** See {@link Coordinator#isSettled}. */
+    public boolean isSettled(String tenant) {
+        return coordinator.isSettled(tenant);
     }
 
     public ThreadProgress progress() {

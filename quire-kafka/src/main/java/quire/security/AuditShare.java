@@ -1,5 +1,7 @@
 package quire.security;
 
+import quire.model.TokenBucket;
+
 /** The part of the {@link Audit} log that one tenant may fill, or all strangers together. Any thread may call it. */
 public final class AuditShare {
     private final int charsPerSecond;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.model.TokenBucket;
 
 /**
  * Limits guessing. Failures count against an address, and more tightly against one login from that address. They never

@@ -34,6 +34,7 @@ import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
+import quire.feature.quotas.GroupHoldings;
 import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupStats;
 import quire.kafka.InMemoryBroker;
@@ -103,6 +104,10 @@ final class GroupsFixture implements AutoCloseable {
 
     UnadvertisedBrokers omissions() {
         return groups.omissions();
+    }
+
+    GroupHoldings holdings() {
+        return groups.holdings();
     }
 
     GroupStats stats() {

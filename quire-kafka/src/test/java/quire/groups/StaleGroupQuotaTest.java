@@ -17,10 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quire.groups.coordinator.Shards;
-import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.model.metadata.Change;
-import quire.model.metadata.JournalRow;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
@@ -61,17 +59,6 @@ class StaleGroupQuotaTest {
         sync.complete(true);
 
         assertThat(joined.join()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        assertThat(join("two").join()).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void aRefusalIsRetriableIfTheNodeTurnsOutToStandInForAnother() {
-        JournalRow row = groups.broker.cluster().topology().journal(groups.journal());
-        var standIn =
-                new Change.PutJournal(row.withReplicas(List.of(OTHER_NODE, InMemoryBroker.NODE), JournalRow.NOBODY));
-
-        assertThat(joinBeforeHearingOf(() -> groups.broker.change(standIn), List.of(TOPIC)))
-                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         assertThat(join("two").join()).isEqualTo(Errors.NONE);
     }
 

@@ -28,6 +28,8 @@ import quire.broker.Holdings;
 import quire.broker.RecalledCatalog;
 import quire.broker.engine.Engine;
 import quire.controller.commit.Quorum;
+import quire.feature.quotas.HoldingsExchange;
+import quire.feature.quotas.RateExchange;
 import quire.groups.Groups;
 import quire.groups.limits.GroupStats;
 import quire.http.Billing;
@@ -103,6 +105,7 @@ public final class Node implements NodeView {
         this.kafka = KafkaServer.start(
                 kafkaConfig(), host.broker(), this::quorumView, groups.specs(), groups.omissions(), tls);
         this.billing = new NodeBilling(config, host, kafka.accounts());
+        shareQuotas(host, kafka, groups);
         Path store = config.data().resolve("store");
         this.diskTrial = DiskProbe.of(voter.hasSeat() ? List.of(store, config.voterFolder()) : List.of(store));
         this.http = new HttpServer(
@@ -113,6 +116,14 @@ public final class Node implements NodeView {
                 this);
         host.start(voter, this::faults);
         stallWatch.start(() -> voter().ifPresent(own -> own.giveWayIfStuck(stallWatch.secondsStuck(own.progress()))));
+    }
+
+    private static void shareQuotas(EngineHost host, KafkaServer kafka, Groups groups) {
+        var _ = host.ask(engine -> {
+            engine.service(RateExchange.class).connect(kafka.accounts().rates());
+            engine.service(HoldingsExchange.class).connect(groups.holdings(), groups::isSettled);
+            return true;
+        });
     }
 
     /** What keeps clients from this node though its engine works. */

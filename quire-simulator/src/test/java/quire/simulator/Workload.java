@@ -13,6 +13,7 @@ interface Workload {
         return List.of(
                 moves,
                 new UsageWorkload(cluster),
+                new QuotaWorkload(cluster),
                 new UpgradeWorkload(cluster),
                 new PlainProducerWorkload(cluster),
                 new TieringWorkload(cluster),

@@ -9,7 +9,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Coded;
 
-/** A limit on one tenant. Some apply on each node separately, and others to the whole cluster. */
+/** A limit on one tenant. All but {@link #CONNECTIONS} apply to the whole cluster. */
 public enum Quota implements Coded {
     /** A second. */
     BYTES_IN(0, 32L << 20),
@@ -21,6 +21,7 @@ public enum Quota implements Coded {
     PARTITIONS(3, 4000),
     /** What they cost a node is bounded by {@link #GROUP_BYTES}, of which so many with an offset each take half. */
     GROUPS(4, 10_000),
+    /** On each node, since a client needs one to every node that it uses. */
     CONNECTIONS(5, 1000),
     /** Counting each message once, however many replicas it has. */
     STORED_BYTES(6, 100L << 30),
@@ -58,7 +59,7 @@ public enum Quota implements Coded {
     }
 
     public boolean isForCluster() {
-        return this == PARTITIONS || this == STORED_BYTES || this == RETENTION_MS;
+        return this != CONNECTIONS;
     }
 
     /** As operators write it, such as {@code bytes-in}. */

@@ -26,6 +26,7 @@ import quire.broker.LedJournal;
 import quire.broker.ServingState;
 import quire.groups.limits.AbsentTopicsException;
 import quire.groups.limits.GroupMemory;
+import quire.groups.limits.HeldElsewhereException;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.kafka.ThreadProgress;
@@ -138,7 +139,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         Topology topology = broker.cluster().topology();
         BooleanSupplier holdsAsMuch = running.watchHoldingsOf(Topic.tenantOf(groupId));
         CompletableFuture<T> asked = hosted.ask(caller, groupId, refusable, question)
-                .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion, topic, topology, holdsAsMuch));
+                .exceptionallyCompose(failure -> checkQuotas(failure, groupId, quotasVersion, topology, holdsAsMuch));
         return asked.handle((answer, failure) -> failure == null
                         ? safeWhenStale.test(answer)
                         : Errors.maybeUnwrapException(failure) instanceof RetriableException)
@@ -148,28 +149,42 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
     }
 
     /**
-     * Clients give up when a quota refuses them, so a controller must first confirm what the refusal rests on. Other changes
-     * of metadata don't count, or a busy cluster would put off true refusals.
+     * Clients give up when a quota refuses them, so a controller, and the nodes whose groups it counts, must first confirm
+     * what the refusal rests on. Other changes of metadata don't count, or a busy cluster would put off true refusals.
      */
     private <T> CompletableFuture<T> checkQuotas(
-            Throwable failure, long appliedVersion, Topic shardTopic, Topology applied, BooleanSupplier holdsAsMuch) {
+            Throwable failure, String groupId, long appliedVersion, Topology applied, BooleanSupplier holdsAsMuch) {
         Throwable cause = Errors.maybeUnwrapException(failure);
         if (!(cause instanceof PolicyViolationException || cause instanceof GroupMaxSizeReachedException)) {
             return CompletableFuture.failedFuture(failure);
         }
-        return broker.sync()
-                .thenComposeAsync(
-                        synced -> synced
-                                        && quotasVersion() == appliedVersion
-                                        && holdsAsMuch.getAsBoolean()
-                                        && Shards.nodesStoodInFor(broker)
-                                                <= Shards.nodesStoodInFor(broker, shardTopic, applied)
-                                        && !(cause instanceof AbsentTopicsException absent
-                                                && absent.anyExistsIn(
-                                                        broker.cluster().catalog()))
-                                ? CompletableFuture.failedFuture(failure)
-                                : refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS),
-                        worker());
+        BooleanSupplier stillHolds = () -> quotasVersion() == appliedVersion
+                && holdsAsMuch.getAsBoolean()
+                && !(cause instanceof AbsentTopicsException absent
+                        && absent.anyExistsIn(broker.cluster().catalog()));
+        CompletableFuture<Boolean> isRight = cause.getCause() instanceof HeldElsewhereException claim
+                ? memory.holdings()
+                        .countElsewhere(Topic.tenantOf(groupId))
+                        .thenCompose(held -> afterSync(() ->
+                                claim.isBorneOutBy(held) && hasCoordinatorsOf(applied) && stillHolds.getAsBoolean()))
+                : afterSync(stillHolds);
+        return isRight.thenCompose(
+                right -> right ? CompletableFuture.failedFuture(failure) : refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+    }
+
+    private CompletableFuture<Boolean> afterSync(BooleanSupplier check) {
+        return broker.sync().thenApplyAsync(synced -> synced && check.getAsBoolean(), worker());
+    }
+
+    /** A shard that has changed its node since may have been counted at both. */
+    private boolean hasCoordinatorsOf(Topology earlier) {
+        return shards instanceof Shards running && running.areLedAsIn(earlier);
+    }
+
+    /** Whether none of what the tenant holds here is about to be deleted, or has gone to another node. Any thread. */
+    public boolean isSettled(String tenant) {
+        return shards instanceof Shards running
+                && running.watchHoldingsOf(tenant).getAsBoolean();
     }
 
     private long quotasVersion() {

@@ -1,12 +1,12 @@
 package quire.groups.coordinator;
 
-import java.util.Optional;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,9 +27,7 @@ import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.groups.limits.GroupMemory;
 import quire.groups.log.ShardLog;
-import quire.kafka.InternalTopics;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
@@ -108,7 +106,12 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         // Last, since a listing takes a followed journal's other shards to be empty.
         followed.compute(journal, (_, _) -> led);
         if (!loadings.isEmpty()) {
-            Futures.all(loadings).thenRun(() -> LOG.info("Loaded the groups of journal {}: {} shards in {} ms", journal, loadings.size(), (System.nanoTime() - startNanos) / 1_000_000));
+            Futures.all(loadings)
+                    .thenRun(() -> LOG.info(
+                            "Loaded the groups of journal {}: {} shards in {} ms",
+                            journal,
+                            loadings.size(),
+                            (System.nanoTime() - startNanos) / 1_000_000));
         }
     }
 
@@ -174,6 +177,12 @@ public final class Shards implements Broker.Listener, AutoCloseable {
                 && unloadings.get() == unloaded;
     }
 
+    boolean areLedAsIn(Topology earlier) {
+        Topology now = broker.cluster().topology();
+        return layout.journals().stream()
+                .allMatch(id -> now.journal(id).epoch() == earlier.journal(id).epoch());
+    }
+
     private void runAfter(Duration delay, Runnable task) {
         worker.runAfter(delay, () -> housekeeping.execute(task));
     }
@@ -181,30 +190,6 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     /** The same as the library's own choice. */
     public static int shardOf(String groupId, Topic topic) {
         return Utils.abs(groupId.hashCode()) % topic.partitionCount();
-    }
-
-    /**
-     * How many other nodes may own shards that this one leads. A node that stays away ceases to be a preferred leader,
-     * so every absent replica counts too.
-     */
-    public static int nodesStoodInFor(Broker broker) {
-        Topic topic = broker.cluster().catalog().topic(InternalTopics.GROUPS);
-        return topic == null
-                ? 0
-                : nodesStoodInFor(broker, topic, broker.cluster().topology());
-    }
-
-    static int nodesStoodInFor(Broker broker, Topic topic, Topology topology) {
-        Set<Integer> nodes = new HashSet<>();
-        for (int shard = 0; shard < topic.partitionCount(); shard++) {
-            JournalRow row = topology.journal(topic.birthJournal(shard));
-            if (row.leader() == broker.nodeId()) {
-                nodes.add(row.preferredLeader());
-                row.replicas().stream().filter(node -> !topology.mayLead(node)).forEach(nodes::add);
-            }
-        }
-        nodes.remove(broker.nodeId());
-        return nodes.size();
     }
 
     /** Null unless the shard is loaded here, or is led here and has nothing to load. Any thread. */

@@ -1,15 +1,14 @@
 package quire.groups.limits;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.IntSupplier;
 import org.apache.kafka.common.protocol.Errors;
+import quire.feature.quotas.GroupHoldings;
+import quire.feature.quotas.Held;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 
 /**
- * What each tenant's groups hold on this node, and whether they may hold more. For the scheduler's thread.
+ * Whether a tenant's groups may hold more, by its quotas for the cluster and by this node's budget. For the scheduler's thread.
  *
  * <p>A small tenant may use the node's budget to the last byte. A larger one must leave a reserve, and besides that a
  * part of what it holds itself, so the largest are refused first. The bar is lower for loading than for growing, and
@@ -19,7 +18,7 @@ public final class GroupMemory {
     private static final int SMALL_TENANTS_IN_BUDGET = 1024;
     private static final int UNLOADED_DIVISOR = 3;
 
-    /** Rebalances of existing members may take a tenant this far past its quota, as a failover can. */
+    /** Rebalances of existing members may take a tenant this far past its quota. */
     private static final int UPKEEP_FACTOR = 2;
 
     private enum Purpose {
@@ -36,28 +35,23 @@ public final class GroupMemory {
         }
     }
 
-    private static final class Holding {
-        long groups;
-        long members;
-        long bytes;
-    }
-
-    private static final Holding NOTHING = new Holding();
-
     private final Tenants tenants;
     private final long budgetBytes;
-    private final IntSupplier nodesStoodInFor;
-    private final Map<String, Holding> byTenant = new HashMap<>();
+    private final GroupHoldings holdings;
     private volatile long usedBytes;
     private volatile long unloadedGroups;
     /** For the indexes of groups that aren't loaded. These have a budget of their own, and borrow only what is free. */
     private long unloadedBytes;
 
-    /** @param nodesStoodInFor how many other nodes' groups this one may have taken over. Each brings its quotas along. */
-    public GroupMemory(Tenants tenants, long budgetBytes, IntSupplier nodesStoodInFor) {
-        this.nodesStoodInFor = nodesStoodInFor;
+    public GroupMemory(Tenants tenants, long budgetBytes) {
+        this.holdings = new GroupHoldings(tenants);
         this.tenants = tenants;
         this.budgetBytes = budgetBytes;
+    }
+
+    /** Any thread may call this. */
+    public GroupHoldings holdings() {
+        return holdings;
     }
 
     /** Any thread may call this. */
@@ -88,7 +82,7 @@ public final class GroupMemory {
     }
 
     boolean hasRoomForUpkeep(String tenant, long bytes) {
-        return isWithin(tenant, Quota.GROUP_BYTES, (holding(tenant).bytes + bytes) / UPKEEP_FACTOR)
+        return (heldInCluster(tenant, Quota.GROUP_BYTES) + bytes) / UPKEEP_FACTOR <= limit(tenant, Quota.GROUP_BYTES)
                 && fits(tenant, bytes, Purpose.UPKEEP);
     }
 
@@ -100,17 +94,16 @@ public final class GroupMemory {
 
     /** A quota refuses for good. A full node asks the client to try again, since that is no fault of the tenant's. */
     void requireRoom(String tenant, int groups, int members, long bytes) {
-        Holding held = holding(tenant);
-        require(tenant, Quota.GROUPS, held.groups, groups, Errors.POLICY_VIOLATION);
-        require(tenant, Quota.GROUP_MEMBERS, held.members, members, Errors.GROUP_MAX_SIZE_REACHED);
-        require(tenant, Quota.GROUP_BYTES, held.bytes, bytes, Errors.POLICY_VIOLATION);
+        require(tenant, Quota.GROUPS, groups, Errors.POLICY_VIOLATION);
+        require(tenant, Quota.GROUP_MEMBERS, members, Errors.GROUP_MAX_SIZE_REACHED);
+        require(tenant, Quota.GROUP_BYTES, bytes, Errors.POLICY_VIOLATION);
         if (bytes > 0 && !fits(tenant, bytes, Purpose.GROWTH)) {
             throw full();
         }
     }
 
     boolean hasRoomToGrow(String tenant, long bytes) {
-        return isWithin(tenant, Quota.GROUP_BYTES, holding(tenant).bytes + bytes)
+        return heldInCluster(tenant, Quota.GROUP_BYTES) + bytes <= limit(tenant, Quota.GROUP_BYTES)
                 && fits(tenant, bytes, Purpose.GROWTH);
     }
 
@@ -118,15 +111,20 @@ public final class GroupMemory {
         return tenants.limit(tenant, quota);
     }
 
-    private boolean isWithin(String tenant, Quota quota, long amount) {
-        long limit = limit(tenant, quota);
-        return amount <= limit || Math.ceilDiv(amount, 1 + nodesStoodInFor.getAsInt()) <= limit;
+    private long heldInCluster(String tenant, Quota quota) {
+        return holdings.here(tenant).of(quota) + holdings.elsewhere(tenant).of(quota);
     }
 
-    private void require(String tenant, Quota quota, long held, long more, Errors refusal) {
-        if (more > 0 && !isWithin(tenant, quota, held + more)) {
-            throw refusal.exception("Tenant %s has reached its quota on this node: %s=%d."
-                    .formatted(tenant, quota.key(), limit(tenant, quota)));
+    private void require(String tenant, Quota quota, long more, Errors error) {
+        long limit = limit(tenant, quota);
+        if (more > 0 && heldInCluster(tenant, quota) + more > limit) {
+            var refusal =
+                    error.exception("Tenant %s has reached its quota: %s=%d.".formatted(tenant, quota.key(), limit));
+            long left = limit - holdings.here(tenant).of(quota) - more;
+            if (left >= 0) {
+                refusal.initCause(new HeldElsewhereException(quota, left));
+            }
+            throw refusal;
         }
     }
 
@@ -135,24 +133,14 @@ public final class GroupMemory {
     }
 
     private boolean fits(String tenant, long bytes, Purpose purpose) {
-        long held = holding(tenant).bytes + bytes;
+        long held = holdings.here(tenant).bytes() + bytes;
         long borrowed = Math.max(0, unloadedBytes - budgetBytes / UNLOADED_DIVISOR);
         long free = budgetBytes - usedBytes - borrowed - bytes;
         return isSmall(held) ? free >= 0 : free >= budgetBytes / purpose.reserveDivisor + held / purpose.shareDivisor;
     }
 
-    private Holding holding(String tenant) {
-        return byTenant.getOrDefault(tenant, NOTHING);
-    }
-
     void add(String tenant, int groups, int members, long bytes) {
-        Holding held = byTenant.computeIfAbsent(tenant, _ -> new Holding());
-        held.groups += groups;
-        held.members += members;
-        held.bytes += bytes;
-        if (held.groups == 0 && held.bytes == 0) {
-            byTenant.remove(tenant);
-        }
+        holdings.add(tenant, new Held(groups, members, bytes));
         usedBytes = usedBytes + bytes;
     }
 

@@ -18,7 +18,7 @@ import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.Screen;
 import quire.kafka.spec.Cost;
-import quire.security.TokenBucket;
+import quire.model.TokenBucket;
 
 /**
  * Serves a request whose answer comes as a future. Whichever of the request and the reply is large is dealt with in the

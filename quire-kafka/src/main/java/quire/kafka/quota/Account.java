@@ -3,6 +3,8 @@ package quire.kafka.quota;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import quire.feature.quotas.RateMeter;
+import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
@@ -10,7 +12,6 @@ import quire.model.metadata.Quota;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Tenants;
 import quire.security.AuditShare;
-import quire.security.TokenBucket;
 
 /** One tenant's debts on this node, and what is yet to go on its bill. All its connections share it. */
 final class Account {
@@ -20,9 +21,6 @@ final class Account {
     private static final int RATES = Quota.REQUESTS.ordinal() + 1;
 
     private static final int AUDIT_CHARS_PER_SECOND = 32 << 10;
-
-    /** Clients give up on a request after 30 s, and one batch or search can be worth hours of a small quota. */
-    private static final int MAX_DEBT_SECONDS = 20;
 
     /** Fetches that were let in together, or were parked, gather nothing more at this debt. */
     private static final int MAX_READ_OVERDRAFT_SECONDS = 5;
@@ -37,7 +35,7 @@ final class Account {
     private final Consumer<Account> onChange;
 
     private final long[] limits = new long[QUOTAS.length];
-    private final TokenBucket[] buckets = new TokenBucket[RATES];
+    private final RateMeter[] meters = new RateMeter[RATES];
     private volatile long tenantId;
     private long untakenBytesOut;
     private long untakenRequests;
@@ -49,14 +47,14 @@ final class Account {
     private long writesHeldUntilNanos = System.nanoTime();
 
     /** @param onChange hears of the first count after each {@link #takeCounts} */
-    Account(String tenant, Tenants tenants, Consumer<Account> onChange) {
+    Account(String tenant, Tenants tenants, RateMeters rates, Consumer<Account> onChange) {
         this.tenant = tenant;
         this.tenantId = tenants.idOf(tenant).value();
         this.tenants = tenants;
         this.onChange = onChange;
 
         long now = System.nanoTime();
-        Arrays.setAll(buckets, _ -> new TokenBucket(now));
+        Arrays.setAll(meters, index -> rates.open(tenant, QUOTAS[index], now));
     }
 
     /** Whether its tenant has been deleted. Whatever is done under the name from then on may be another's. */
@@ -96,17 +94,17 @@ final class Account {
 
     /** Against the quota alone. */
     synchronized void owe(Quota rate, long amount) {
-        buckets[rate.ordinal()].spend(amount, limit(rate), System.nanoTime());
-        buckets[rate.ordinal()].forgiveBeyond(MAX_DEBT_SECONDS, limit(rate));
+        meter(rate).spend(amount, System.nanoTime());
     }
 
     /** See {@link ConnectionAllowance#readRoom}. */
     synchronized int readRoom() {
-        long perSecond = limit(Quota.BYTES_OUT);
-        if (perSecond == Quota.UNLIMITED) {
+        if (limit(Quota.BYTES_OUT) == Quota.UNLIMITED) {
             return Integer.MAX_VALUE;
         }
-        double credit = buckets[Quota.BYTES_OUT.ordinal()].credit(perSecond, System.nanoTime());
+        long now = System.nanoTime();
+        long perSecond = meter(Quota.BYTES_OUT).perSecond(now);
+        double credit = meter(Quota.BYTES_OUT).credit(now);
         return -credit > (double) MAX_READ_OVERDRAFT_SECONDS * perSecond
                 ? ConnectionAllowance.OVERDRAWN
                 : (int) Math.max(0, credit + perSecond);
@@ -123,7 +121,7 @@ final class Account {
 
     synchronized int waitMillis(Quota rate) {
         long now = System.nanoTime();
-        int wait = buckets[rate.ordinal()].waitMillis(limit(rate), now);
+        int wait = meter(rate).waitMillis(now);
         // The quota for reads may have been raised since.
         return rate == Quota.BYTES_IN && writesHeldUntilNanos - now > 0
                 ? Math.max(wait, waitMillis(Quota.BYTES_OUT))
@@ -144,12 +142,24 @@ final class Account {
         return connections;
     }
 
+    private RateMeter meter(Quota rate) {
+        refreshLimits();
+        return meters[rate.ordinal()];
+    }
+
     private long limit(Quota quota) {
+        refreshLimits();
+        return limits[quota.ordinal()];
+    }
+
+    private void refreshLimits() {
         long version = tenants.version();
         if (version != limitsVersion) {
             limitsVersion = version;
             Arrays.setAll(limits, index -> tenants.limit(tenant, QUOTAS[index]));
+            for (int index = 0; index < RATES; index++) {
+                meters[index].setLimit(limits[index]);
+            }
         }
-        return limits[quota.ordinal()];
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
 import quire.kafka.cluster.PartitionLocator;
 import quire.model.metadata.Quota;
@@ -31,6 +32,7 @@ public final class Accounts {
     private final Tenants tenants;
     private final Executor background;
     private final Map<String, Account> byTenant = new ConcurrentHashMap<>();
+    private final RateMeters rates = new RateMeters();
     private final AtomicInteger pruningSize = new AtomicInteger(FIRST_PRUNING_SIZE);
 
     /** Has each account once at most. */
@@ -55,6 +57,11 @@ public final class Accounts {
             taken.add(changed.remove().takeCounts());
         }
         return taken;
+    }
+
+    /** For the engine to share with other nodes. Until it does, this node allows each tenant its whole rates. */
+    public RateMeters rates() {
+        return rates;
     }
 
     boolean hasLogins() {
@@ -95,7 +102,7 @@ public final class Accounts {
                 pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
             });
         }
-        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, changed::add));
+        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, rates, changed::add));
     }
 
     /** Whether the name was only ever used for topics, and has none left. Its bill is kept elsewhere. */

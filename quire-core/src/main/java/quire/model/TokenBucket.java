@@ -1,4 +1,4 @@
-package quire.security;
+package quire.model;
 
 /**
  * A token bucket that may go into debt, and that catches up with the time when it is used, so it needs no timer. A

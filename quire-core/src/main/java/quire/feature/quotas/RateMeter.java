@@ -1,0 +1,115 @@
+package quire.feature.quotas;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import quire.feature.quotas.QuotaMessage.RateShare;
+import quire.feature.quotas.QuotaMessage.RateUse;
+import quire.model.TokenBucket;
+import quire.model.metadata.Quota;
+
+/**
+ * Holds a tenant to this node's share of one rate, which is all of it until a keeper says otherwise. Only spending makes a
+ * report due, so a meter has no timer. Any thread may call it.
+ */
+public final class RateMeter {
+    /** Clients give up on a request after 30 s, and one batch or search can be worth hours of a small quota. */
+    static final int MAX_DEBT_SECONDS = 20;
+
+    /**
+     * A report is due at half a second's worth of an equal share. What stays below that for so long is never reported, which
+     * over all nodes is a tenth of the rate at most.
+     */
+    private static final long WINDOW_NANOS = SECONDS.toNanos(5);
+
+    final String tenant;
+    private final Quota quota;
+    private final RateMeters meters;
+    private final TokenBucket bucket;
+    private long limit = Quota.UNLIMITED;
+    private long share = Quota.UNLIMITED;
+    private long shareEndsNanos;
+    private long unreported;
+    private long windowStartNanos;
+    private boolean isDue;
+
+    RateMeter(String tenant, Quota quota, RateMeters meters, long nowNanos) {
+        this.tenant = tenant;
+        this.quota = quota;
+        this.meters = meters;
+        this.bucket = new TokenBucket(nowNanos);
+        this.windowStartNanos = nowNanos;
+    }
+
+    /** For the whole cluster, each second. */
+    public synchronized void setLimit(long perSecond) {
+        if (perSecond != limit) {
+            limit = perSecond;
+            share = perSecond;
+            unreported = 0;
+        }
+    }
+
+    /** This node's share just now. */
+    public synchronized long perSecond(long nowNanos) {
+        return nowNanos - shareEndsNanos < 0 ? share : limit;
+    }
+
+    public synchronized void spend(long amount, long nowNanos) {
+        long perSecond = perSecond(nowNanos);
+        bucket.spend(amount, perSecond, nowNanos);
+        bucket.forgiveBeyond(MAX_DEBT_SECONDS, perSecond);
+        int nodes = meters.nodes;
+        if (limit == Quota.UNLIMITED || nodes == 0) {
+            return;
+        }
+        if (!isDue && nowNanos - windowStartNanos > WINDOW_NANOS) {
+            unreported = 0;
+            windowStartNanos = nowNanos;
+        }
+        unreported += amount;
+        if (!isDue && unreported > limit / (2L * nodes)) {
+            isDue = true;
+            meters.due.add(this);
+        }
+    }
+
+    /** What can be spent without a debt. Negative if there is one. */
+    public synchronized double credit(long nowNanos) {
+        return bucket.credit(perSecond(nowNanos), nowNanos);
+    }
+
+    /** How long until the debt is paid; 0 if there is none. */
+    public synchronized int waitMillis(long nowNanos) {
+        return bucket.waitMillis(perSecond(nowNanos), nowNanos);
+    }
+
+    synchronized RateUse takeReport(long nowNanos) {
+        var use = new RateUse(
+                tenant,
+                quota.code(),
+                limit,
+                unreported,
+                NANOSECONDS.toMillis(nowNanos - windowStartNanos),
+                credit(nowNanos) < perSecond(nowNanos) / 2.0,
+                waitMillis(nowNanos));
+        unreported = 0;
+        windowStartNanos = nowNanos;
+        isDue = false;
+        // If no keeper answers, a share that is in use stays as it is.
+        long inUseUntilNanos = nowNanos + WINDOW_NANOS + MILLISECONDS.toNanos(use.debtMillis());
+        if (nowNanos - shareEndsNanos < 0 && shareEndsNanos - inUseUntilNanos < 0) {
+            shareEndsNanos = inUseUntilNanos;
+        }
+        return use;
+    }
+
+    synchronized void accept(RateUse reported, RateShare given, long nowNanos) {
+        if (reported.limit() == limit) {
+            // This first pays off, at the old share, what the time so far has earned.
+            shareEndsNanos = nowNanos + WINDOW_NANOS + MILLISECONDS.toNanos(waitMillis(nowNanos) + given.repayMillis());
+            share = given.perSecond();
+        }
+    }
+}

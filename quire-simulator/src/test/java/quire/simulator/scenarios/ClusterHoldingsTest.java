@@ -1,0 +1,147 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.quotas.GroupHoldings;
+import quire.feature.quotas.Held;
+import quire.feature.quotas.HoldingsExchange;
+import quire.feature.quotas.QuotaMessage;
+import quire.model.metadata.Quota;
+import quire.model.metadata.TenantCommand;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+
+/** What six nodes know of the members that one tenant's groups have on each other. */
+class ClusterHoldingsTest {
+    private static final String TENANT = "acme";
+
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(6).start();
+    private final List<GroupHoldings> holdings = new ArrayList<>();
+    private final SimulatedNode last = cluster.nodes().getLast();
+    private boolean isSettled = true;
+
+    ClusterHoldingsTest() {
+        cluster.nodes().forEach(node -> holdings.add(connect(node)));
+        cluster.createPartition("acme.orders");
+        limitTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 7, 1500})
+    void skewedJoinsFillTheQuotaToWithinAHundredth(long limit) {
+        limitTo(limit);
+        var random = new Random(limit);
+        long admitted = 0;
+        for (int join = 0; join < limit + 200; join++) {
+            GroupHoldings node = holdings.get(Math.min(random.nextInt(6), random.nextInt(6)));
+            if (node.here(TENANT).members() + node.elsewhere(TENANT).members() < limit) {
+                node.add(TENANT, new Held(0, 1, 0));
+                admitted++;
+            }
+            cluster.runFor(ofMillis(20));
+        }
+
+        assertThat(admitted).isBetween(limit, limit + limit / 100);
+    }
+
+    @Test
+    void nothingIsSaidOfATenantThatIsFarFromItsQuotaUntilThatIsLowered() {
+        var messages = new AtomicInteger();
+        cluster.network().hold(sent -> sent.message() instanceof QuotaMessage && messages.incrementAndGet() < 0);
+        holdings.forEach(node -> node.add(TENANT, new Held(0, 80, 0)));
+        cluster.runFor(ofSeconds(5));
+        assertThat(messages).hasValue(0);
+
+        limitTo(400);
+        assertThat(knownAtFirst()).isEqualTo(400);
+
+        messages.set(0);
+        cluster.runFor(ofSeconds(30));
+        assertThat(messages).hasValue(0);
+    }
+
+    @Test
+    void aDeadNodesGroupsCeaseToCount() {
+        fillLast();
+        last.kill();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(knownAtFirst()).isZero();
+    }
+
+    @Test
+    void aRestartedNodeIsToldAgain() {
+        holdings.getFirst().add(TENANT, new Held(0, 900, 0));
+        cluster.runFor(ofSeconds(1));
+        last.restart();
+        GroupHoldings fresh = connect(last);
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(fresh.elsewhere(TENANT).members()).isEqualTo(900);
+    }
+
+    @Test
+    void aCountIsExactAndCorrectsWhatWasAnnounced() {
+        fillLast();
+        holdings.getLast().add(TENANT, new Held(0, -1, 0));
+        cluster.runFor(ofSeconds(1));
+        assertThat(knownAtFirst()).isEqualTo(1000);
+
+        assertThat(countAtFirst()).isEqualTo(999);
+        cluster.runFor(ofSeconds(1));
+        assertThat(knownAtFirst()).isEqualTo(999);
+    }
+
+    @Test
+    void aCountLeavesOutANodeThatIsUnsettledOrBehindOrSilent() {
+        fillLast();
+        isSettled = false;
+        assertThat(countAtFirst()).isZero();
+        isSettled = true;
+        assertThat(countAtFirst()).isEqualTo(1000);
+
+        var questions = cluster.network().hold(sent -> sent.message() instanceof QuotaMessage);
+        assertThat(countAtFirst()).isZero();
+        questions.close();
+
+        cluster.network().holdMetadataFor(last);
+        cluster.administer(new TenantCommand.SetQuotas(TENANT, Map.of(Quota.GROUPS, 1L)));
+        cluster.await(cluster.nodes().getFirst().broker().sync());
+        assertThat(countAtFirst()).isZero();
+    }
+
+    private void fillLast() {
+        holdings.getLast().add(TENANT, new Held(0, 1000, 0));
+        cluster.runFor(ofSeconds(1));
+        assertThat(knownAtFirst()).isEqualTo(1000);
+    }
+
+    private long knownAtFirst() {
+        return holdings.getFirst().elsewhere(TENANT).members();
+    }
+
+    private long countAtFirst() {
+        return cluster.await(holdings.getFirst().countElsewhere(TENANT)).members();
+    }
+
+    private void limitTo(long members) {
+        cluster.administer(new TenantCommand.SetQuotas(TENANT, Map.of(Quota.GROUP_MEMBERS, members)));
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private GroupHoldings connect(SimulatedNode node) {
+        var own = new GroupHoldings(node.broker().cluster().catalog().tenants());
+        node.broker().service(HoldingsExchange.class).connect(own, _ -> isSettled);
+        return own;
+    }
+}
