@@ -36,8 +36,7 @@ class StaleNodeTest {
 
     private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Queue<ClusterReport> nextReports = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger placement = new AtomicInteger();
-    private volatile int placementStep;
+    
     private volatile boolean usageIsStale;
     private volatile boolean savesUsage = true;
     private volatile List<Integer> ledJournals = List.of();
@@ -139,14 +138,7 @@ class StaleNodeTest {
         assertThat(nextReports).isEmpty();
     }
 
-    @Test
-    void sharesOfDifferentMomentsAreNoSum() {
-        report = report(true, here(1), here(2));
-        assertThat(quire("tenant usage")).isZero();
-
-        placementStep = 1;
-        assertThat(quire("tenant usage")).isEqualTo(CommandFailure.FAILED);
-    }
+    
 
     @Test
     void aBillFailsIfANodeCannotSaveWhatItHasCounted() {
@@ -200,7 +192,7 @@ class StaleNodeTest {
             report = afterOrder;
         }
         Object answer = switch (exchange.getRequestURI().getPath()) {
-            case "/api/usage" -> usage("p" + placement.addAndGet(placementStep));
+            case "/api/usage" -> new UsageReport(1, List.of(), List.of(), ledJournals, usageIsStale);
             case "/api/usage/save" -> savesUsage;
             case "/api/cluster" -> Objects.requireNonNullElse(nextReports.poll(), report);
             default -> report;
@@ -212,9 +204,7 @@ class StaleNodeTest {
         }
     }
 
-    private UsageReport usage(String places) {
-        return new UsageReport(1, List.of(), List.of(), ledJournals, places, usageIsStale);
-    }
+    
 
     private static ClusterReport.Node seven(Duty duty, int holds) {
         return new ClusterReport.Node(

@@ -34,9 +34,14 @@ public final class SparseRows<R> {
         return rows.get(key);
     }
 
-    /** A row that is changed in place must be put again. */
+    
     public void put(long key, R row) {
         rows.put(key, row);
+        changed.add(key);
+    }
+
+    /** For a row that has been changed in place. */
+    public void noteChange(long key) {
         changed.add(key);
     }
 

@@ -21,8 +21,6 @@ final class CountedTraffic {
     /** All so far. */
     Traffic of(String billName) {
         taken.addAll(server.accounts().takeCounts());
-        return new UsageStatement(List.of(), taken)
-                .bills(broker.cluster().catalog().tenants())
-                .getOrDefault(billName, Traffic.NONE);
+        return taken.stream().filter(charge -> charge.payer().billName(broker.cluster().catalog().tenants()).equals(billName)).map(Charge::traffic).reduce(Traffic.NONE, Traffic::plus);
     }
 }

@@ -189,7 +189,7 @@ class ExcessiveRequestTest {
         Requests.send(acme, ORDERS, 0, zeros);
 
         assertThat(acme.receive(ProduceResponseData.class).throttleTimeMs()).isGreaterThan(5000);
-        assertThat(node.server.accounts().usage("acme").storedBytes()).isEqualTo(zeros.sizeInBytes());
+        assertThat(node.broker.storedBytes("acme")).isEqualTo(zeros.sizeInBytes());
     }
 
     @Test

@@ -101,7 +101,7 @@ class FormerTenantTest {
         try (RawClient fresh = node.connectAs("acme")) {
             fresh.ping();
             assertThat(counted.of("acme").requests()).isOne();
-            assertThat(node.server.accounts().usage("acme").connections()).isOne();
+            assertThat(node.server.accounts().connections("acme")).isOne();
         }
     }
 

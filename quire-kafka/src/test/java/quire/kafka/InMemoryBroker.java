@@ -521,4 +521,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
                 (before, after) -> listeners.forEach(listener -> listener.topicChanged(before, after)));
         listeners.forEach(Listener::topologyChanged);
     }
+
+    public long storedBytes(String tenant) {
+        return cluster().catalog().topicsOf(tenant).stream()
+                .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(index -> cluster().catalog().routeOf(topic, index)))
+                .mapToLong(route -> Objects.requireNonNull(led(route.journal())).retainedBytes(route.pieceId()))
+                .sum();
+    }
 }

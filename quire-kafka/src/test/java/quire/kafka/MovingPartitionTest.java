@@ -198,27 +198,7 @@ class MovingPartitionTest {
         assertThat(consumer.isClosedByServer()).isTrue();
     }
 
-    @Test
-    void aTenantsUsageIsRefusedRatherThanLeaveOutAPartitionThatDoesNotArrive() {
-        write(producer, ORDERS, 0, batch("paid"));
-        long stored = node.server.accounts().usage("shop").storedBytes();
-        Route route = node.broker.beginMove(topic, 0, 1);
-        long lookups = node.broker.leadershipLookups.get();
-        var usage = CompletableFuture.supplyAsync(() -> node.server.accounts().usage("shop"));
-        await("the count has begun", () -> node.broker.leadershipLookups.get() > lookups);
-
-        node.broker.finishMove(route);
-
-        assertThat(usage.join().storedBytes()).isPositive().isEqualTo(stored);
-    }
-
-    @Test
-    void usageSaysHowManyPartitionsItCouldNotSize() {
-        write(producer, ORDERS, 0, batch("paid"));
-        node.broker.beginMove(topic, 0, 1);
-
-        assertThat(node.server.accounts().usage("shop").unsizedPartitions()).isOne();
-    }
+    
 
     @Test
     void onlyTheFetchThatFollowsAQuestionAboutAnEpochIsNotParked() {

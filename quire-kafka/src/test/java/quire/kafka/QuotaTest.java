@@ -23,7 +23,6 @@ import quire.feature.usage.Charge;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
 import quire.kafka.quota.ConnectionAllowance;
-import quire.kafka.quota.Usage;
 import quire.model.Outcome;
 import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
@@ -58,9 +57,7 @@ class QuotaTest {
         return client.receive(ProduceResponseData.class);
     }
 
-    private Usage usage() {
-        return node.server.accounts().usage("acme");
-    }
+    
 
     @Test
     void aWriterInDebtIsToldSoAndLeftUnreadOnEveryConnectionUntilItsQuotaIsRaised() {
@@ -103,7 +100,7 @@ class QuotaTest {
         assertThat(acme.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs())
                 .isBetween(ALMOST_LONGEST_DEBT, LONGEST_DEBT);
         assertThat(counted.of("acme")).isEqualTo(new Traffic(0, BATCH_BYTES, 2));
-        assertThat(usage().storedBytes()).isEqualTo(BATCH_BYTES);
+        assertThat(node.broker.storedBytes("acme")).isEqualTo(BATCH_BYTES);
 
         node.setQuotas("acme", Map.of(Quota.REQUESTS, 1L));
         TestServer.await(
@@ -193,7 +190,7 @@ class QuotaTest {
                 Requests.PRODUCE_BY_NAME);
         acme.close();
 
-        TestServer.await("it is stored", () -> usage().storedBytes() == BATCH_BYTES);
+        TestServer.await("it is stored", () -> node.broker.storedBytes("acme") == BATCH_BYTES);
         assertThat(counted.of("acme").requests()).isOne();
     }
 
@@ -212,7 +209,7 @@ class QuotaTest {
                 open.broker.change(new Change.RemoveTopic(trial.number()));
             }
 
-            assertThat(open.server.accounts().usage()).hasSizeLessThan(200);
+            assertThat(open.server.accounts().connections()).hasSizeLessThan(200);
             assertThat(open.server.accounts().takeCounts())
                     .as("their last counts")
                     .hasSize(500);
@@ -225,7 +222,7 @@ class QuotaTest {
         assertThatThrownBy(() -> node.connectAs("acme")).isInstanceOf(UncheckedIOException.class);
 
         acme.close();
-        TestServer.await("the first has left", () -> usage().connections() == 0);
+        TestServer.await("the first has left", () -> node.server.accounts().connections("acme") == 0);
         node.connectAs("acme").close();
     }
 

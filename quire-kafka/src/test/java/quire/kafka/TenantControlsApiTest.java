@@ -49,7 +49,7 @@ class TenantControlsApiTest {
         setSuspended(true);
         TestServer.await(
                 "its connection is closed",
-                () -> node.server.accounts().usage("acme").connections() == 0);
+                () -> node.server.accounts().connections("acme") == 0);
         assertThat(answerTo(SecureServer.PASSWORD)).contains("suspended");
         assertThat(answerTo("a guess")).doesNotContain("suspended");
         node.connectAs("mallory").close();

@@ -1,5 +1,7 @@
 package quire.http;
 
+import java.util.function.Predicate;
+
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageStatement;
 
@@ -11,6 +13,6 @@ public interface Billing {
     /** Returns whether a journal has all that the node has served. It may wait seconds, so not for the port's thread. */
     boolean save();
 
-    /** Of the journals that the node leads, for one name or for all. It may wait too. */
-    UsageStatement statement(@Nullable String tenant);
+    /** Of the journals that the node leads. It may wait too. */
+ UsageStatement statement(Predicate<String> isTenantWanted);
 }

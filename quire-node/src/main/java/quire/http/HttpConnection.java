@@ -1,5 +1,7 @@
 package quire.http;
 
+import quire.input.InputException;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -124,6 +126,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
         if (cause instanceof ApiException refusal) {
             return Response.text(refusal.status(), refusal.reason());
+        }
+        if (cause instanceof InputException misuse) {
+            return Response.text(ApiException.BAD_REQUEST, String.valueOf(misuse.getMessage()));
         }
         LOG.error("An HTTP request failed", cause);
         return Response.text(HttpResponseStatus.INTERNAL_SERVER_ERROR.code(), "internal error: " + cause);

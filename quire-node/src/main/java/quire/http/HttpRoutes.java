@@ -1,5 +1,8 @@
 package quire.http;
 
+import quire.http.bills.UsageRoutes;
+import quire.http.client.BillQuery;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -44,6 +47,7 @@ final class HttpRoutes {
     private final OperatorCommands orders;
     private final TenantRoutes tenants;
     private final BucketRoutes bucket;
+private final UsageRoutes usage;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
     private final Semaphore reports = new Semaphore(REPORTS_AT_ONCE);
     private final Semaphore surveys = new Semaphore(SURVEYS_AT_ONCE, true);
@@ -54,6 +58,7 @@ final class HttpRoutes {
         this.orders = new OperatorCommands(node);
         this.tenants = new TenantRoutes(node, orders);
         this.bucket = new BucketRoutes(node);
+this.usage = new UsageRoutes(node);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -96,7 +101,7 @@ final class HttpRoutes {
             case "POST /api/duty" ->
                 orders.give(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
             case "POST /api/controller/set" ->
-                orders.give(request, new AdminCommand.SetControllers(controllers(request)));
+                orders.give(request, new AdminCommand.SetControllers(ControllerList.parse(request.text("nodes"))));
             case "POST /api/journal/accept-loss" ->
                 orders.give(request, new AdminCommand.AcceptLoss(request.number("journal")));
             case "POST /api/node/give-up-archives" -> slowly(() -> giveUpArchives(request));
@@ -109,8 +114,11 @@ final class HttpRoutes {
             case "GET /api/restore" -> slowly(bucket::restoreProgress);
             case "GET /api/tenants" -> slowly(tenants::list);
             case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
-            case "GET /api/usage" -> slowly(() -> tenants.usage(request));
-            case "POST /api/usage/save" -> slowly(tenants::saveUsage);
+            case "GET /api/usage" -> slowly(() -> usage.totals(request));
+case "POST /api/usage/save" -> slowly(usage::save);
+case "GET /api/bills" -> slowly(() -> Response.json(usage.bills(BillQuery.of(request))));
+case "GET /api/node/bills" -> within(reports, () -> Response.json(usage.billsFromArchive(BillQuery.of(request))));
+case "GET /api/node/ledgers" -> within(reports, () -> usage.ledgers(request));
             case "POST /api/tenants" -> slowly(() -> tenants.create(request));
             case "POST /api/tenant/delete" ->
                 slowly(() -> orders.give(request, tenants.delete(request)).join());
@@ -179,13 +187,7 @@ final class HttpRoutes {
         return StopCheck.of(id, survey, survey.current());
     }
 
-    private static List<Integer> controllers(Request request) {
-        try {
-            return ControllerList.parse(request.text("nodes"));
-        } catch (InputException e) {
-            throw new ApiException(ApiException.BAD_REQUEST, String.valueOf(e.getMessage()));
-        }
-    }
+    
 
     private static NodeInfo.Duty duty(Request request) {
         try {
@@ -198,11 +200,7 @@ final class HttpRoutes {
     private Response changeSettings(Request request) {
         var changes = new TreeMap<String, String>();
         request.parameters().keySet().forEach(key -> changes.put(key, request.text(key)));
-        try {
-            node.liveSettings().change(changes);
-        } catch (InputException e) {
-            throw new ApiException(ApiException.BAD_REQUEST, Objects.toString(e.getMessage()));
-        }
+        node.liveSettings().change(changes);
         request.pass().audit("ChangeSettings " + changes, "done");
         return Response.json(node.liveSettings().values());
     }

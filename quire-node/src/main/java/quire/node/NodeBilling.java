@@ -1,5 +1,18 @@
 package quire.node;
 
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import quire.feature.usage.UsageArchive;
+import quire.feature.usage.UsageHost;
+import quire.kafka.cluster.TopicIds;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Topic;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,8 +29,8 @@ import quire.kafka.quota.Accounts;
 import quire.node.config.NodeConfig;
 import quire.upgrade.OldUsageFiles;
 
-/** Connects the engine's {@link UsageService} with the front end's counts, the data folder and the HTTP port. */
-final class NodeBilling implements Billing {
+/** Connects the engine's {@link UsageService} with the front end's counts, the clock, the data folder and the HTTP port. */
+final class NodeBilling implements Billing, UsageHost {
     private static final Logger LOG = LoggerFactory.getLogger(NodeBilling.class);
 
     /** Only an engine that is stuck takes so long. */
@@ -30,6 +43,7 @@ final class NodeBilling implements Billing {
         this.host = host;
         var _ = ask(usage -> {
             usage.meterWith(accounts::takeCounts);
+usage.keepHoursWith(this);
             return CompletableFuture.completedFuture(null);
         });
         try {
@@ -53,6 +67,23 @@ final class NodeBilling implements Billing {
     }
 
     @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public BatchBytes batchOf(byte[] value, long timestamp) {
+        return new BatchBytes(Utils.toArray(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, value)).buffer()));
+    }
+
+    @Override
+    public void createArchive() {
+        var settings = Map.of(Topic.RETENTION_MS, Long.toString(UsageArchive.RETENTION.toMillis()));
+        var create = new AdminCommand.CreateTopic(Topic.USAGE, UsageArchive.PARTITIONS, settings, TopicIds.newSalt());
+        var _ = host.broker().administer(List.of(create), PATIENCE.toMillis());
+    }
+
+    @Override
     public boolean isCarriedOver() {
         return !hasOldFiles;
     }
@@ -67,8 +98,8 @@ final class NodeBilling implements Billing {
     }
 
     @Override
-    public UsageStatement statement(@Nullable String tenant) {
-        return await(usage -> usage.statement(tenant), UsageStatement.of(List.of()), PATIENCE);
+    public UsageStatement statement(Predicate<String> isTenantWanted) {
+        return await(usage -> usage.statement(isTenantWanted), UsageStatement.EMPTY, PATIENCE);
     }
 
     private <T> T await(Function<UsageService, CompletableFuture<T>> question, T otherwise, Duration limit) {

@@ -1,5 +1,12 @@
 package quire.simulator;
 
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import quire.feature.usage.Balance;
+import quire.feature.usage.UsageHost;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.Tenants;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -17,15 +24,35 @@ public final class Bills {
 
     /** Of all running nodes, by the name on the bill. */
     public static Map<String, Traffic> of(SimulatedCluster cluster) {
-        return UsageStatement.of(cluster.nodes().stream()
-                        .filter(SimulatedNode::isRunning)
-                        .map(node -> statementOf(cluster, node))
-                        .toList())
-                .bills(cluster.activeController().broker().cluster().catalog().tenants());
+        Tenants tenants = cluster.activeController().broker().cluster().catalog().tenants();
+        return statementOf(cluster).balances().stream()
+                .collect(Collectors.toMap(balance -> balance.payer().billName(tenants), Balance::traffic, Traffic::plus));
+    }
+
+    public static UsageStatement statementOf(SimulatedCluster cluster) {
+        return UsageStatement.of(cluster.nodes().stream().filter(SimulatedNode::isRunning).map(node -> statementOf(cluster, node)).toList());
+    }
+
+    /** A node with that clock, on which nobody creates the archive. */
+    public static UsageHost hostWith(LongSupplier wallMillis) {
+        return new UsageHost() {
+            @Override
+            public long wallMillis() {
+                return wallMillis.getAsLong();
+            }
+
+            @Override
+            public BatchBytes batchOf(byte[] value, long timestamp) {
+                return BatchBytes.around(value, 1, timestamp);
+            }
+
+            @Override
+            public void createArchive() {}
+        };
     }
 
     public static UsageStatement statementOf(SimulatedCluster cluster, SimulatedNode node) {
-        return cluster.await(ask(node, usage -> usage.statement(null)));
+        return cluster.await(ask(node, usage -> usage.statement(_ -> true)));
     }
 
     /** Has the node count these, and gives whether it could save them soon. */

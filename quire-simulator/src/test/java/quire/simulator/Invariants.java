@@ -302,7 +302,7 @@ final class Invariants {
         return List.of(
                 state.position(),
                 state.epoch(),
-                Set.copyOf(state.machine(UsageLedger.TYPE).charges(null)),
+                state.machine(UsageLedger.TYPE).extract(0, _ -> true),
                 Producers.of(state).size(),
                 summary(state.machine(Tiers.TYPE)),
                 state.localBytes(),

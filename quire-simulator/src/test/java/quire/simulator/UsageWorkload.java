@@ -1,5 +1,16 @@
 package quire.simulator;
 
+import quire.broker.LedJournal;
+import quire.model.metadata.Topic;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import quire.feature.usage.Balance;
+import quire.feature.usage.HourlyBills;
+import quire.feature.usage.LedgerHour;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -19,10 +30,13 @@ import quire.model.metadata.JournalRow;
 
 /**
  * Has nodes count requests, carry old totals over and give statements, and checks the bills. Bytes in must be exactly those
- * of the clients' batches that committed. No request may be billed twice, and only a crash may leave one unbilled.
+ * of the clients' batches that committed. No request may be billed twice, and only a crash may leave one unbilled. The hours
+ * must add up to the totals, though one node's clock is wrong.
  */
 final class UsageWorkload implements Workload {
-    private static final String COUNTED = "counted";
+    private static final int FIRST_HOUR = 500_000;
+private static final int CLOCK_SPEED = 500;
+private static final String COUNTED = "counted";
     private static final Payer CARRIED = new Payer("carried", 0);
 
     /** One request, which has a payer of its own so that the bill tells what became of it. */
@@ -105,11 +119,18 @@ final class UsageWorkload implements Workload {
     private Meter install(NodeProcess process, long oldTotal) {
         var meter = new Meter(process);
         meter.service().meterWith(meter::take);
+        // An hour passes in a few seconds, and one node's clock is a year off.
+        long errorMillis = process.node.equals(cluster.node(1)) ? Duration.ofDays(365).toMillis() : 0;
+        meter.service().keepHoursWith(Bills.hostWith(() -> fastClockMillis() + errorMillis));
         mostOffered = Math.max(mostOffered, oldTotal);
         var copy = new Carried(
                 1, 1, Carried.COMMON_RUN, List.of(), List.of(new Charge(CARRIED, new Traffic(0, oldTotal, 0))));
         var _ = meter.service().carryOver(List.of(copy)).thenRun(() -> mostCarried = Math.max(mostCarried, oldTotal));
         return meter;
+    }
+
+    private long fastClockMillis() {
+        return FIRST_HOUR * LedgerHour.MILLIS + cluster.elapsed().toMillis() * CLOCK_SPEED;
     }
 
     private void count(Meter meter) {
@@ -130,7 +151,7 @@ final class UsageWorkload implements Workload {
                 .journals()
                 .forEach(row ->
                         ends.put(row.id(), cluster.invariants.journal(row.id()).end()));
-        var _ = meter.service().statement(null).thenAccept(statement -> {
+        var _ = meter.service().statement(_ -> true).thenAccept(statement -> {
             Map<String, Long> due = new TreeMap<>();
             statement.journals().forEach(journal -> addWritten(journal, ends.getOrDefault(journal, 0), due));
             Map<String, Long> billed = bytesIn(statement);
@@ -154,6 +175,7 @@ final class UsageWorkload implements Workload {
             if (node.isRunning()) {
                 parts.add(Bills.statementOf(cluster, node));
                 checkBytesIn(node, parts.getLast());
+
             }
         }
         UsageStatement all = UsageStatement.of(parts);
@@ -163,8 +185,12 @@ final class UsageWorkload implements Workload {
             throw world.violation("the statements of a whole cluster are of journals %s", all.journals());
         }
         Map<Payer, Traffic> billed = new HashMap<>();
-        all.charges().forEach(charge -> billed.merge(charge.payer(), charge.traffic(), Traffic::plus));
+        checkHours(all);
+all.balances().forEach(charge -> billed.merge(charge.payer(), charge.traffic(), Traffic::plus));
         checkRequests(billed, keepsPromises(journals));
+        if (keepsPromises(journals) && cluster.partitions().stream().allMatch(SimulatedPartition::keepsPromises)) {
+            checkStored();
+        }
         long carried = billed.getOrDefault(CARRIED, Traffic.NONE).bytesOut();
         if (carried > mostOffered || (carried < mostCarried && keepsPromises(journals))) {
             throw world.violation("%d were carried over, not from %d to %d", carried, mostCarried, mostOffered);
@@ -181,6 +207,39 @@ final class UsageWorkload implements Workload {
             throw world.violation(
                     "%s bills %s for journals %s, which committed %s",
                     node, bytesIn(statement), statement.journals(), due);
+        }
+    }
+
+    /** The journals with a partition's earlier pieces hear of a trim or a deletion a little later. */
+    private void checkStored() {
+        for (int second = 0; ; second++) {
+            long billed = Bills.statementOf(cluster).balances().stream().mapToLong(Balance::storedBytes).sum();
+            long held = cluster.partitions().stream()
+                    .filter(partition -> partition.exists() && !partition.topic().name().equals(Topic.GROUPS))
+                    .mapToLong(partition -> partition.isServed() && partition.ledBy(partition.leader()) instanceof LedJournal led
+                            ? led.retainedBytes(partition.route().pieceId()) : 0)
+                    .sum();
+            if (billed == held) {
+                return;
+            } else if (second == 60) {
+                throw world.violation("%d bytes are billed as stored, and the partitions hold %d", billed, held);
+            }
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private void checkHours(UsageStatement all) {
+        int present = LedgerHour.hourOf(fastClockMillis());
+        Map<String, Traffic> inHours = new TreeMap<>();
+        for (HourlyBills.Bill bill : new HourlyBills(all, FIRST_HOUR, present + 1, present, payer -> Optional.of(payer.tenant())).bills()) {
+            inHours.put(bill.tenant(), new Traffic(LongStream.of(bill.bytesIn()).sum(), LongStream.of(bill.bytesOut()).sum(), LongStream.of(bill.requests()).sum()));
+        }
+        inHours.values().removeIf(Traffic.NONE::equals);
+        Map<String, Traffic> totals = all.balances().stream()
+                .filter(balance -> !balance.payer().equals(CARRIED) && !balance.traffic().equals(Traffic.NONE))
+                .collect(Collectors.toMap(balance -> balance.payer().tenant(), Balance::traffic, Traffic::plus));
+        if (!inHours.equals(totals)) {
+            throw world.violation("the hours so far add up to %s, and the totals are %s", inHours, totals);
         }
     }
 
@@ -209,7 +268,7 @@ final class UsageWorkload implements Workload {
 
     private static Map<String, Long> bytesIn(UsageStatement statement) {
         Map<String, Long> billed = new TreeMap<>();
-        statement.charges().stream()
+        statement.balances().stream()
                 .filter(charge -> charge.traffic().bytesIn() != 0)
                 .forEach(charge ->
                         billed.merge(charge.payer().tenant(), charge.traffic().bytesIn(), Long::sum));

@@ -168,9 +168,13 @@ public final class ClusterApi {
     }
 
     public <T> T call(Call<T> call) {
+return call(TIMEOUT, call);
+}
+
+public <T> T call(Duration timeout, Call<T> call) {
         Address node = bestPlaced();
         try {
-            return call.on(new ApiClient(node, TIMEOUT, bootstrap.access()));
+            return call.on(new ApiClient(node, timeout, bootstrap.access()));
         } catch (IOException e) {
             throw new CommandFailure(CommandFailure.UNREACHABLE, "lost touch with " + node + ": " + e.getMessage());
         }

@@ -17,7 +17,11 @@ public final class Output {
         static final ObjectMapper MAPPER = new ObjectMapper();
     }
 
-    public void print(Object result, Supplier<?> forPeople) {
+    public boolean isJson() {
+return json;
+}
+
+public void print(Object result, Supplier<?> forPeople) {
         print(result, forPeople, () -> Json.MAPPER.writerWithDefaultPrettyPrinter());
     }
 

@@ -1,6 +1,8 @@
 package quire.cli.tenant;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -9,28 +11,55 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
-import quire.cli.support.Poll;
-import quire.cli.support.Table;
 import quire.feature.usage.Payer;
 import quire.http.client.TenantClient;
 import quire.http.report.ClusterReport;
-import quire.kafka.quota.Usage;
+import quire.http.report.Usage;
+import quire.input.InputException;
+import quire.input.Times;
 
+import quire.cli.support.Poll;
+import quire.cli.support.Rows;
 @Command(
         name = "usage",
         description = {
-            "Show what tenants have used, added up over the journals. Fails if any part may be missing.",
+            "Show what tenants have used: in all, or with --from in each hour of a period. Fails if any part may be missing.",
             "Once a deleted tenant's name is given to another, its bill is shown as NAME~ID."
         },
-        footer = "%nExample:%n  quire tenant usage acme")
+        footer = """
+
+                Examples:
+                  quire tenant usage acme
+                  quire tenant usage --from 2027-01 --to 2027-02 --csv
+                  quire tenant usage --from 2027-01 --to 2027-02 --sum""")
 final class TenantUsageCommand implements Callable<Integer> {
+    /** It asks again for this long, which covers a change of a journal's leader. */
+    static final Duration HANDOVER = Duration.ofSeconds(3);
+
+    private static final int MOST_DAYS = 3660;
+
     @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Default: all that have used anything.")
     @Nullable
     String tenant;
+
+    @Option(names = "--from", paramLabel = "TIME", description = "The period's start: a month, a day or a whole hour, such as 2027-01-04T09:00Z. In UTC, unless it has an offset.")
+    @Nullable
+    String from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "The period's end, which is not in it. Default: the end of this hour.")
+    @Nullable
+    String to;
+
+    @Option(names = "--sum", description = "Add up the period's hours, for one line a tenant.")
+    boolean addsUp;
+
+    @Option(names = "--csv", description = "Print CSV.")
+    boolean isCsv;
 
     @Mixin
     ClusterApi api;
@@ -42,25 +71,47 @@ final class TenantUsageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        Rows.Format format = format();
+        PeriodBills period = period();
+        // For a period too, since this has the nodes save their counts, and shows whether the tenant is known.
         ClusterReport cluster = api.cluster();
         if (!addUp(cluster)) {
-            Poll.until(Duration.ofSeconds(3), () -> addUp(api.cluster()));
+            Poll.until(HANDOVER, () -> addUp(api.cluster()));
         }
         sum.gaps.forEach(System.err::println);
-        Collection<Usage> bills = choose();
-        output.print(bills, () -> {
-            var table = new Table("TENANT", "BYTES-IN", "BYTES-OUT", "REQUESTS", "CONNECTIONS", "STORED-BYTES");
-            bills.forEach(usage -> table.row(
-                    usage.tenant(),
-                    usage.bytesIn(),
-                    usage.bytesOut(),
-                    usage.requests(),
-                    usage.connections(),
-                    usage.storedBytes()));
-            return table;
-        });
+        Collection<Usage> totals = choose();
+        if (period == null) {
+            var rows = new Rows<Usage>(format, "tenant", "bytesIn", "bytesOut", "requests", "connections", "storedBytes");
+            totals.forEach(rows::add);
+            rows.finish();
+        } else {
+            period.print(format, addsUp);
+            period.gaps.forEach(System.err::println);
+        }
         ClusterApi.requireCurrent(cluster);
-        return sum.gaps.isEmpty() ? 0 : CommandFailure.FAILED;
+        return sum.gaps.isEmpty() && (period == null || period.gaps.isEmpty()) ? 0 : CommandFailure.FAILED;
+    }
+
+    private Rows.Format format() {
+        if (isCsv && output.isJson()) {
+            throw new InputException("choose either --csv or --json");
+        }
+        return isCsv ? Rows.Format.CSV : output.isJson() ? Rows.Format.JSON : Rows.Format.TABLE;
+    }
+
+    private @Nullable PeriodBills period() {
+        if (from == null) {
+            if (to != null || addsUp) {
+                throw new InputException("--to and --sum need --from");
+            }
+            return null;
+        }
+        Instant start = Times.wholeHour("--from", from);
+        Instant end = to == null ? Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS) : Times.wholeHour("--to", to);
+        if (!start.isBefore(end) || Duration.between(start, end).toDays() > MOST_DAYS) {
+            throw new InputException("the period must last from an hour to " + MOST_DAYS + " days, not from " + start + " to " + end);
+        }
+        return new PeriodBills(api, tenant, start, end);
     }
 
     /** Returns whether the sum is as good as it will soon get. */

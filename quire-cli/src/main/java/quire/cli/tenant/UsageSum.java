@@ -1,5 +1,7 @@
 package quire.cli.tenant;
 
+import quire.http.report.Usage;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import quire.http.client.TenantClient;
 import quire.http.report.ClusterReport;
 import quire.http.report.UsageReport;
-import quire.kafka.quota.Usage;
 
 /** One try at adding up the nodes' shares of the bills. */
 final class UsageSum {
@@ -24,7 +25,7 @@ final class UsageSum {
     /** Each is a reason why the sum may be wrong. */
     final List<String> gaps = new ArrayList<>();
 
-    private final Set<String> placements = new HashSet<>();
+    
     private final Set<Integer> journals = new HashSet<>();
     private final SortedSet<Integer> unsureJournals = new TreeSet<>();
     private int silentNodes;
@@ -54,7 +55,7 @@ final class UsageSum {
         checkCoverage(cluster);
     }
 
-    /** Moves and handovers are soon over, but a silent node may take seconds to ask. */
+    /** Handovers are soon over, but a silent node may take seconds to ask. */
     boolean isWorthAnotherTry() {
         return gaps.size() > silentNodes;
     }
@@ -75,7 +76,7 @@ final class UsageSum {
         }
         share.tenants().forEach(usage -> tenants.merge(usage.tenant(), usage, Usage::plus));
         share.former().forEach(usage -> former.merge(usage.tenant(), usage, Usage::plus));
-        placements.add(share.placement());
+        
         for (int journal : share.journals()) {
             if (!journals.add(journal)) {
                 unsureJournals.add(journal);
@@ -89,13 +90,8 @@ final class UsageSum {
                 .forEach(journal -> unsureJournals.add(journal.id()));
         if (!unsureJournals.isEmpty()) {
             gaps.add("Journals " + unsureJournals
-                    + " are changing leader or have none, so their traffic is missing or counted twice.");
+                    + " are changing leader or have none, so their usage is missing or counted twice.");
         }
-        if (placements.size() > 1
-                || placements.contains("")
-                || tenants.values().stream().anyMatch(usage -> usage.unsizedPartitions() > 0)) {
-            gaps.add(
-                    "Some partitions are moving or have no leader, so their stored bytes may be missing or counted twice.");
-        }
+        
     }
 }

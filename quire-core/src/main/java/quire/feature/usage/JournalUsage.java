@@ -1,5 +1,10 @@
 package quire.feature.usage;
 
+import java.util.function.Predicate;
+import quire.model.PieceIds;
+import quire.model.Ticks;
+import quire.spi.PieceView;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,35 +26,88 @@ import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
 
-/** A leader's work for its journal's {@link UsageLedger}: it names the payers of pieces, and appends what nodes send. */
+/** A leader's work for its journal's {@link UsageLedger}: it names the payers of pieces, keeps its hours, and appends what nodes send. */
 final class JournalUsage implements JournalPart {
-    private final NodeContext node;
-    private final JournalContext journal;
-    private @Nullable ControlLog led;
+    private static final int SEARCH_TICKS = 10 * Ticks.PER_SECOND;
 
-    JournalUsage(NodeContext node, JournalContext journal) {
-        this.node = node;
+private final NodeContext node;
+    private final JournalContext journal;
+    private final UsageService service;
+private @Nullable ControlLog led;
+private @Nullable HourKeeper hours;
+private int ticksUntilSearch;
+
+    JournalUsage(NodeContext node, JournalContext journal, UsageService service) {
+ this.service = service; this.node = node;
         this.journal = journal;
     }
 
     @Override
     public void onLeadershipStarted(ControlLog log) {
         led = log;
+hours = new HourKeeper(journal.id(), log);
     }
 
     @Override
     public void onLeadershipEnded() {
         led = null;
+hours = null;
     }
 
     /** It goes by the committed state, so batches that follow the first within one commit repeat the entry. */
     @Override
     public void beforeBatch(Topic topic, long pieceId, ControlLog log) {
-        long tenantId = node.cluster().catalog().tenants().idOf(topic.tenant()).value();
-        Payer payer = ledger().payerOf(pieceId);
-        if ((payer == null || payer.tenantId() != tenantId) && !topic.name().equals(Topic.GROUPS)) {
-            var _ = log.appendControl(new BillPiece(pieceId, new Payer(topic.tenant(), tenantId)));
+        Payer payer = payerOf(topic);
+        if (!payer.equals(ledger().payerOf(pieceId))) {
+            var _ = log.appendControl(new BillPiece(pieceId, payer));
         }
+    }
+
+    private Payer payerOf(Topic topic) {
+        return topic.name().equals(Topic.GROUPS) || topic.name().equals(Topic.USAGE)
+                ? Payer.NOBODY
+                : new Payer(topic.tenant(), node.cluster().catalog().tenants().idOf(topic.tenant()).value());
+    }
+
+    @Override
+    public void tick(@Nullable ControlLog log) {
+        if (log == null || hours == null || !mayKeepBooks(log)) {
+            return;
+        }
+        service.keepHours(hours, ledger().balances);
+        if (hasUnnamedPieces() && --ticksUntilSearch < 0) {
+            ticksUntilSearch = SEARCH_TICKS;
+            var _ = namePayers(log);
+        }
+    }
+
+    /** During a restore, the ledger and the catalog are only partly there. */
+    private boolean mayKeepBooks(ControlLog log) {
+        return log.isOpen() && log.headroom() > Headroom.EXHAUSTED && !node.cluster().restoration().isUnderWay();
+    }
+
+    private boolean isFormer(Payer payer) {
+        return node.cluster().catalog().tenants().isSuperseded(payer.tenant(), payer.tenantId());
+    }
+
+    private boolean hasUnnamedPieces() {
+        return ledger().bytesInRows() != journal.replica().state().retainedBytes();
+    }
+
+    /** It visits all the journal's pieces, which is needed once after an upgrade, a restore or an adoption of topics. */
+    private CompletableFuture<?> namePayers(ControlLog log) {
+        CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+        for (PieceView piece : journal.replica().state().partitions()) {
+            if (piece.retainedBytes() == 0 || (ledger().payerOf(piece.id()) instanceof Payer payer && !isFormer(payer))) {
+                continue;
+            }
+            if (PieceIds.isArchive(piece.id())) {
+                last = log.appendControl(new BillPiece(piece.id(), Payer.NOBODY));
+            } else if (node.cluster().catalog().topicOfPartition(PieceIds.partitionOf(piece.id())) instanceof Topic topic) {
+                last = log.appendControl(new BillPiece(piece.id(), payerOf(topic)));
+            }
+        }
+        return last;
     }
 
     @Override
@@ -78,14 +136,26 @@ final class JournalUsage implements JournalPart {
     }
 
     /** Empty unless this node still led at some time after the call, so that it has all that was committed before. */
-    CompletableFuture<UsageStatement> statement(@Nullable String tenant) {
+    CompletableFuture<UsageStatement> statement(Predicate<String> isTenantWanted) {
         ControlLog log = led;
-        if (log == null || !log.isOpen()) {
+        if (log == null) {
             return CompletableFuture.completedFuture(UsageStatement.EMPTY);
         }
-        return log.confirm()
-                .thenApply(leads -> leads
-                        ? new UsageStatement(List.of(journal.id()), ledger().charges(tenant))
+        return confirmedStatement(log, isTenantWanted).thenCompose(statement -> {
+            boolean lacksPayers = hasUnnamedPieces()
+                    || statement.balances().stream().anyMatch(each -> each.storedBytes() > 0 && isFormer(each.payer()));
+            return lacksPayers && log.equals(led) && mayKeepBooks(log)
+                    ? namePayers(log).thenCompose(_ -> confirmedStatement(log, isTenantWanted))
+                    : CompletableFuture.completedFuture(statement);
+        });
+    }
+
+    private CompletableFuture<UsageStatement> confirmedStatement(ControlLog log, Predicate<String> isTenantWanted) {
+        if (!log.equals(led) || !log.isOpen()) {
+            return CompletableFuture.completedFuture(UsageStatement.EMPTY);
+        }
+        return log.confirm().thenApply(leads -> leads
+                        ? new UsageStatement(List.of(ledger().extract(journal.id(), isTenantWanted)))
                         : UsageStatement.EMPTY);
     }
 

@@ -11,6 +11,9 @@ import quire.model.metadata.Tenants;
  * @param tenantId the name's {@link quire.model.metadata.TenantId#value} when the use was counted
  */
 public record Payer(String tenant, long tenantId) implements Comparable<Payer> {
+    /** For what is on no bill. */
+    static final Payer NOBODY = new Payer("", 0);
+
     /** No tenant's name has it. */
     private static final char FORMER = '~';
 

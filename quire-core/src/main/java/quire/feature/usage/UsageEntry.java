@@ -8,7 +8,7 @@ import quire.model.entry.FeaturePayload;
 
 /** The entries of the {@link UsageLedger}. Each may be appended any number of times, in any order, and counts once at most. */
 public sealed interface UsageEntry extends FeaturePayload {
-    /** Says who pays for the piece's batches from here on. It comes just before the first. */
+    /** Says who pays for what the piece stores, and for its batches from here on. It usually comes just before the first. */
     record BillPiece(long pieceId, Payer payer) implements UsageEntry {
         @Override
         public int fieldBytes() {
@@ -75,6 +75,30 @@ public sealed interface UsageEntry extends FeaturePayload {
         }
     }
 
+    /** What commits from here on is billed to this hour. A journal's first also covers what came before. */
+    record StartHour(int hour) implements UsageEntry {
+        @Override
+        public int fieldBytes() {
+            return 4;
+        }
+    }
+
+    /** The {@link UsageArchive} has these. */
+    record DropHours(long beforeSerial) implements UsageEntry {
+        @Override
+        public int fieldBytes() {
+            return 8;
+        }
+    }
+
+    /** A part of a backup. Parts count only in the order of their numbers, from 0. */
+    record Restored(int number, LedgerExtract part) implements UsageEntry {
+        @Override
+        public int fieldBytes() {
+            return 8 + part.encodedBytes();
+        }
+    }
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
             .add(
                     80,
@@ -82,5 +106,8 @@ public sealed interface UsageEntry extends FeaturePayload {
                     (m, out) -> out.int64(m.pieceId()).struct(m.payer(), Payer::write),
                     in -> new BillPiece(in.int64(), in.struct(Payer::read)))
             .add(81, Report.class, Report::write, Report::read)
-            .add(82, Carried.class, Carried::write, Carried::read);
+            .add(82, Carried.class, Carried::write, Carried::read)
+.add(83, StartHour.class, (m, out) -> out.int32(m.hour()), in -> new StartHour(in.int32()))
+.add(84, DropHours.class, (m, out) -> out.int64(m.beforeSerial()), in -> new DropHours(in.int64()))
+.add(85, Restored.class, (m, out) -> out.int32(m.number()).struct(m.part(), LedgerExtract::write), in -> new Restored(in.int32(), in.struct(LedgerExtract::read)));
 }

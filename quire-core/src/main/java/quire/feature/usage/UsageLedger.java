@@ -1,170 +1,210 @@
 package quire.feature.usage;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Gatherers;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.BillPiece;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageEntry.Report;
+import quire.model.PieceIds;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
 import quire.model.entry.FeaturePayload;
+import quire.model.entry.Payload;
 import quire.spi.JournalStateMachine;
-import quire.spi.JournalStateMachine.Scope;
+import quire.spi.PieceView;
 import quire.spi.SparseRows;
 import quire.spi.StateMachineType;
 
+import java.util.function.LongUnaryOperator;
 /**
- * One journal's part of every tenant's bill. A total stays when its pieces move on or are deleted, so nothing is handed off.
+ * One journal's part of every tenant's bill. A total stays when its pieces move on or are deleted, so nothing is handed off. Stored
+ * bytes count in the journal where they lie, so a move doesn't change their sum over the journals, whenever each is asked.
  *
  * <pre>
- * totals         a list of Charge, by payer
- * pieces         rows of Payer, by piece
+ * balances       see Balances
+ * pieces         rows of the payer's number, or -1 (4), and the stored bytes (8), by piece
  * last reports   rows of ReportId, by node
  * carried        a list of Carried
+ * restored       how many parts of a backup have counted (4)
+ * bytes in rows  the sum of the pieces' stored bytes (8)
  * </pre>
  */
 public final class UsageLedger implements JournalStateMachine {
     public static final StateMachineType<UsageLedger> TYPE = new StateMachineType<>(
-            5, UsageEntry.KINDS, List.of(Charge.class, Payer.class, ReportId.class), _ -> new UsageLedger());
+            5,
+            UsageEntry.KINDS,
+            List.of(Balance.class, LedgerHour.class, ReportId.class),
+            journal -> new UsageLedger(id -> journal.partition(id) instanceof PieceView piece ? piece.retainedBytes() : 0));
 
-    /** Changed in place, so that a batch allocates nothing. */
-    private final class Total {
-        final Payer payer;
-        long bytesIn;
-        long bytesOut;
-        long requests;
-        boolean isChanged;
+    private static final int NO_PAYER = -1;
 
-        Total(Payer payer) {
+    private static final class BilledPiece {
+        /** Null for groups' records, archives of producers, and cleaned copies that aren't swapped in yet. */
+        final Balances.@Nullable Total payer;
+
+        long storedBytes;
+
+/** Saves a look-up for all its batches but the first after a checkpoint. */
+long notedAtCheckpoint = -1;
+
+        BilledPiece(Balances.@Nullable Total payer, long storedBytes) {
             this.payer = payer;
+            this.storedBytes = storedBytes;
         }
 
-        void add(long moreIn, long moreOut, long moreRequests) {
-            bytesIn += moreIn;
-            bytesOut += moreOut;
-            requests += moreRequests;
-            if (!isChanged) {
-                isChanged = true;
-                changed.add(this);
-            }
-        }
-
-        Charge toCharge() {
-            return new Charge(payer, new Traffic(bytesIn, bytesOut, requests));
+        void write(ByteWriter out) {
+            out.int32(payer == null ? NO_PAYER : payer.number).int64(storedBytes);
         }
     }
 
-    private final Map<Payer, Total> totals = new HashMap<>();
-    private final SparseRows<Total> pieces =
-            new SparseRows<>((total, out) -> total.payer.write(out), in -> totalOf(Payer.read(in)));
+    final Balances balances = new Balances();
+
+    private final LongUnaryOperator sizeOfPiece;
+    private final SparseRows<BilledPiece> pieces = new SparseRows<>(BilledPiece::write, this::readPiece);
     private final SparseRows<ReportId> lastReports = new SparseRows<>(ReportId::write, ReportId::read);
     private final CarriedTotals carried = new CarriedTotals();
-    private List<Total> changed = new ArrayList<>();
+    private long bytesInRows;
+    private int restoredParts;
+private long checkpoints;
+
+    UsageLedger(LongUnaryOperator sizeOfPiece) {
+        this.sizeOfPiece = sizeOfPiece;
+    }
 
     @Override
     public void apply(Entry entry) {
         switch (entry.payload()) {
-            case BillPiece(long pieceId, Payer payer) -> {
-                add(new Charge(payer, Traffic.NONE));
-                pieces.put(pieceId, totalOf(payer));
-            }
-            case Report report
-            when report.follows().equals(lastReportOf(report.node())) -> {
+            case BillPiece(long pieceId, Payer payer) -> assign(pieceId, payer.equals(Payer.NOBODY) ? null : balances.of(payer));
+            case Report report when report.follows().equals(lastReportOf(report.node())) -> {
                 lastReports.put(report.node(), report.id());
-                report.charges().forEach(this::add);
+                report.charges().forEach(charge -> balances.of(charge.payer()).add(charge.traffic(), 0));
             }
-            case Carried copy -> carried.merge(copy, this::add);
+            case Carried copy -> carried.merge(copy, charge -> balances.of(charge.payer()).addEarlier(charge.traffic()));
+            case UsageEntry.StartHour(int hour) -> balances.startHour(hour);
+            case UsageEntry.DropHours(long beforeSerial) -> balances.dropHoursBefore(beforeSerial);
+            case UsageEntry.Restored(int number, LedgerExtract part) when number == restoredParts ->
+                balances.restore(part, restoredParts++ == 0);
+            case Payload.SwapInCopies swap -> swap.copies().forEach(copy ->
+                    billLike(swap.pieceId(), PieceIds.of(PieceIds.partitionOf(swap.pieceId()), copy.number())));
             default -> {}
         }
     }
 
-    /** Groups' records and archives of producers have no payer. */
-    @Override
-    public void applyBatch(Entry entry, long pieceId, BatchBytes header, int sizeBytes) {
-        if (pieces.get(pieceId) instanceof Total total && !header.isMarker()) {
-            total.add(sizeBytes, 0, 0);
+    /** Without a row, the copy waits for the leader to name its payer. */
+    private void billLike(long pieceId, long copyId) {
+        if (sizeOfPiece.applyAsLong(copyId) > 0 && pieces.get(pieceId) instanceof BilledPiece piece) {
+            assign(copyId, piece.payer);
+        } else {
+            forget(copyId);
         }
     }
 
     @Override
+    public void applyBatch(Entry entry, long pieceId, BatchBytes header, int sizeBytes) {
+        if (pieces.get(pieceId) instanceof BilledPiece piece) {
+            piece.storedBytes += sizeBytes;
+            bytesInRows += sizeBytes;
+if (piece.notedAtCheckpoint != checkpoints) {
+piece.notedAtCheckpoint = checkpoints;
+pieces.noteChange(pieceId);
+}
+            if (piece.payer != null) {
+                piece.payer.addBatch(sizeBytes);
+            }
+        } else if (PieceIds.isAnnex(pieceId)) {
+            assign(pieceId, null);
+        }
+    }
+
+    @Override
+    public void onTrimmed(long pieceId, long nowMillis) {
+        resize(pieceId, sizeOfPiece.applyAsLong(pieceId));
+    }
+
+    @Override
     public void onDeleted(long pieceId, long nowMillis) {
+        forget(pieceId);
+    }
+
+    private void assign(long pieceId, Balances.@Nullable Total payer) {
+        resize(pieceId, 0);
+        pieces.put(pieceId, new BilledPiece(payer, 0));
+        resize(pieceId, sizeOfPiece.applyAsLong(pieceId));
+    }
+
+    private void forget(long pieceId) {
+        resize(pieceId, 0);
         pieces.remove(pieceId);
     }
 
-    /** A chain of reports from a node that doesn't exist. */
-    @Override
-    public List<FeaturePayload> entriesForBackup() {
-        List<FeaturePayload> reports = new ArrayList<>();
-        charges(null).stream()
-                .sorted(Comparator.comparing(Charge::payer))
-                .gather(Gatherers.windowFixed(Charge.MOST_IN_ONE_ENTRY))
-                .forEachOrdered(some -> reports.add(
-                        new Report(-1, new ReportId(0, reports.size()), new ReportId(0, reports.size() + 1L), some)));
-        return reports;
-    }
-
-    private void add(Charge charge) {
-        Traffic more = charge.traffic();
-        totalOf(charge.payer()).add(more.bytesIn(), more.bytesOut(), more.requests());
-    }
-
-    private Total totalOf(Payer payer) {
-        return totals.computeIfAbsent(payer, Total::new);
+    private void resize(long pieceId, long storedBytes) {
+        if (pieces.get(pieceId) instanceof BilledPiece piece && piece.storedBytes != storedBytes) {
+            long growth = storedBytes - piece.storedBytes;
+            piece.storedBytes = storedBytes;
+            bytesInRows += growth;
+            pieces.noteChange(pieceId);
+            if (piece.payer != null) {
+                piece.payer.add(Traffic.NONE, growth);
+            }
+        }
     }
 
     @Nullable
     Payer payerOf(long pieceId) {
-        return pieces.get(pieceId) instanceof Total total ? total.payer : null;
+        if (!(pieces.get(pieceId) instanceof BilledPiece piece)) {
+            return null;
+        }
+        return piece.payer == null ? Payer.NOBODY : piece.payer.payer;
+    }
+
+    /** If the journal holds more, some piece has no row: it was restored, or is from an earlier release. */
+    long bytesInRows() {
+        return bytesInRows;
     }
 
     ReportId lastReportOf(int node) {
         return Objects.requireNonNullElse(lastReports.get(node), ReportId.NONE);
     }
 
-    /** In no particular order. The tenant is a name, whoever has had it, or null for all. */
-    public List<Charge> charges(@Nullable String tenant) {
-        return totals.values().stream()
-                .filter(total -> tenant == null || total.payer.tenant().equals(tenant))
-                .map(Total::toCharge)
-                .toList();
+    /** Of all who have had the wanted names. */
+    public LedgerExtract extract(int journal, Predicate<String> isTenantWanted) {
+        return balances.extract(journal, isTenantWanted);
+    }
+
+    public List<FeaturePayload> entriesForBackup() {
+        List<FeaturePayload> entries = new ArrayList<>();
+        extract(LedgerExtract.NO_JOURNAL, _ -> true).inParts()
+                .forEach(part -> entries.add(new UsageEntry.Restored(entries.size(), part)));
+        return entries;
     }
 
     @Override
     public void write(ByteWriter out, Scope scope) {
-        // Changes are in the entries' order, which is the same on every replica.
-        List<Total> wanted = scope == Scope.CHANGED
-                ? changed
-                : totals.values().stream()
-                        .sorted(Comparator.comparing(total -> total.payer))
-                        .toList();
-        out.structs(wanted, (total, row) -> total.toCharge().write(row));
-        if (scope == Scope.CHANGED && !changed.isEmpty()) {
-            changed.forEach(total -> total.isChanged = false);
-            changed = new ArrayList<>();
-        }
+        balances.write(out, scope);
         pieces.write(out, scope);
+checkpoints += scope == Scope.CHANGED ? 1 : 0;
         lastReports.write(out, scope);
         carried.write(out, scope);
+        out.int32(restoredParts).int64(bytesInRows);
     }
 
     @Override
     public void read(ByteReader in) {
-        for (Charge charge : in.structs(Charge::read)) {
-            Total total = totalOf(charge.payer());
-            total.bytesIn = charge.traffic().bytesIn();
-            total.bytesOut = charge.traffic().bytesOut();
-            total.requests = charge.traffic().requests();
-        }
+        balances.read(in);
         pieces.read(in);
         lastReports.read(in);
         carried.read(in);
+        restoredParts = in.int32();
+        bytesInRows = in.int64();
+    }
+
+    private BilledPiece readPiece(ByteReader in) {
+        int number = in.int32();
+        return new BilledPiece(number == NO_PAYER ? null : balances.numbered(number), in.int64());
     }
 }

@@ -1,5 +1,7 @@
 package quire.feature.usage;
 
+import quire.model.entry.BatchBytes;
+
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageEntry.Report;
 import quire.model.JournalMessage;
@@ -7,7 +9,7 @@ import quire.model.Message;
 import quire.model.PeerReply;
 import quire.spi.MessageFamily;
 
-/** Between a node that has usage to save, and the leader of the journal that is to hold it. They are repeated until answered. */
+/** A node sends usage to the leader of the journal that is to hold it, again and again until that answers. It also asks others the time. */
 public sealed interface UsageMessage extends Message {
     @Override
     default Lane lane() {
@@ -23,6 +25,15 @@ public sealed interface UsageMessage extends Message {
     record SaveCarried(int journal, long id, Carried carried) implements UsageMessage, JournalMessage {}
 
     record CarriedSaved(long id) implements UsageMessage, PeerReply {}
+
+    record AskTime(long id) implements UsageMessage {}
+
+    record WallTime(long id, long millis) implements UsageMessage, PeerReply {}
+
+    /** For the leader of a partition of the {@link UsageArchive}. */
+    record ArchiveHours(long id, int partition, BatchBytes batch) implements UsageMessage {}
+
+    record HoursArchived(long id) implements UsageMessage, PeerReply {}
 
     MessageFamily<UsageMessage> FAMILY = new MessageFamily<>(UsageMessage.class, 128, 143)
             .add(
@@ -43,5 +54,9 @@ public sealed interface UsageMessage extends Message {
                     SaveCarried.class,
                     (m, out) -> out.int32(m.journal()).int64(m.id()).struct(m.carried(), Carried::write),
                     in -> new SaveCarried(in.int32(), in.int64(), in.struct(Carried::read)))
-            .add(131, CarriedSaved.class, (m, out) -> out.int64(m.id()), in -> new CarriedSaved(in.int64()));
+            .add(131, CarriedSaved.class, (m, out) -> out.int64(m.id()), in -> new CarriedSaved(in.int64()))
+.add(132, AskTime.class, (m, out) -> out.int64(m.id()), in -> new AskTime(in.int64()))
+.add(133, WallTime.class, (m, out) -> out.int64(m.id()).int64(m.millis()), in -> new WallTime(in.int64(), in.int64()))
+.add(134, ArchiveHours.class, (m, out) -> out.int64(m.id()).int32(m.partition()).struct(m.batch(), BatchBytes::write), in -> new ArchiveHours(in.int64(), in.int32(), in.struct(BatchBytes::read)))
+.add(135, HoursArchived.class, (m, out) -> out.int64(m.id()), in -> new HoursArchived(in.int64()));
 }

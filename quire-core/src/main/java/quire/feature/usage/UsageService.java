@@ -1,5 +1,8 @@
 package quire.feature.usage;
 
+import java.util.function.Predicate;
+import quire.spi.Inbox;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,17 +19,45 @@ public final class UsageService implements NodeService {
     /** A crash can leave so long unbilled. */
     private static final int REPORT_TICKS = 3 * Ticks.PER_SECOND;
 
-    private final NodeContext node;
+    private record Hourly(UsageHost host, ClusterClock clock, UsageArchive archive) {}
+
+private final NodeContext node;
     private final LeaderCalls leaders;
     private final ReportSender sender;
     private Supplier<List<Charge>> meter = List::of;
     private @Nullable CarryOver carryOver;
-    private long tick;
+    private @Nullable Hourly hourly;
+private long tick;
 
     UsageService(NodeContext node) {
         this.node = node;
         this.leaders = new LeaderCalls(node);
         this.sender = new ReportSender(node, leaders);
+    }
+
+    /** Until this is called, the node's journals start no new hour. */
+    public void keepHoursWith(UsageHost host) {
+        hourly = new Hourly(host, new ClusterClock(node, host::wallMillis), new UsageArchive(node, host));
+    }
+
+    void keepHours(HourKeeper keeper, Balances balances) {
+        if (hourly != null) {
+            keeper.tick(balances, hourly.clock.hour(), hourly.archive);
+        }
+    }
+
+    @Override
+    public void subscribe(Inbox inbox) {
+        inbox.on(UsageMessage.AskTime.class, (from, question) -> {
+            if (hourly != null) {
+                node.network().reply(from, new UsageMessage.WallTime(question.id(), hourly.host.wallMillis()));
+            }
+        });
+        inbox.on(UsageMessage.ArchiveHours.class, (from, request) -> {
+            if (hourly != null) {
+                hourly.archive.receive(from, request);
+            }
+        });
     }
 
     /** @param counts gives the reads and requests that have been served since it was last called */
@@ -56,17 +87,16 @@ public final class UsageService implements NodeService {
      * Of the journals that this node turns out to lead. A cluster has none before its first topic, and each node then gives
      * what it has counted itself.
      *
-     * @param tenant a name, whoever has had it, or null for all
+     * @param isTenantWanted is given a name, whoever has had it
      */
-    public CompletableFuture<UsageStatement> statement(@Nullable String tenant) {
+    public CompletableFuture<UsageStatement> statement(Predicate<String> isTenantWanted) {
         if (!hasJournals()) {
-            List<Charge> own = sender.unsent().stream()
-                    .filter(charge -> tenant == null || charge.payer().tenant().equals(tenant))
-                    .toList();
-            return CompletableFuture.completedFuture(new UsageStatement(List.of(), own));
+            var own = new Balances();
+            sender.unsent().forEach(charge -> own.of(charge.payer()).add(charge.traffic(), 0));
+            return CompletableFuture.completedFuture(new UsageStatement(List.of(own.extract(LedgerExtract.NO_JOURNAL, isTenantWanted))));
         }
         List<CompletableFuture<UsageStatement>> parts = node.parts(JournalUsage.class).stream()
-                .map(journal -> journal.statement(tenant))
+                .map(journal -> journal.statement(isTenantWanted))
                 .toList();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> UsageStatement.of(
@@ -79,7 +109,7 @@ public final class UsageService implements NodeService {
 
     @Override
     public JournalPart createPart(JournalContext journal) {
-        return new JournalUsage(node, journal);
+        return new JournalUsage(node, journal, this);
     }
 
     @Override
@@ -88,6 +118,9 @@ public final class UsageService implements NodeService {
             sender.add(meter.get());
         }
         sender.tick();
+if (hourly != null) {
+hourly.clock.tick();
+}
         if (carryOver != null) {
             carryOver.tick();
         }

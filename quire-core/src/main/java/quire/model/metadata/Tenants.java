@@ -76,8 +76,8 @@ public final class Tenants {
 
     /** The tenant's own limit, else the operator's default, else the built-in one if the tenant has ever had a login. */
     public long limit(String name, Quota quota) {
-        if (name.equals(Topic.GROUPS)) {
-            return Quota.UNLIMITED;
+        if (name.equals(Topic.GROUPS) || name.equals(Tenant.OPERATOR)) {
+ return Quota.UNLIMITED;
         }
         Tenant tenant = byName.get(name);
         Tenant defaults = byName.get(Tenant.DEFAULTS);

@@ -28,6 +28,9 @@ public final class Topic {
     /** Holds consumer groups' state. It is a tenant of its own, so that commits never queue behind a tenant's writes. */
     public static final String GROUPS = "__consumer_offsets";
 
+    /** The topic with the older hours of bills. No tenant can have its prefix. */
+    public static final String USAGE = Tenant.OPERATOR + ".usage";
+
     /** So that a topic's row fits easily in one controller commit. */
     public static final int MAX_PARTITIONS = 200_000;
 

@@ -1,5 +1,13 @@
 package quire.feature.usage;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import quire.model.entry.FeaturePayload;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,13 +31,33 @@ class UsageLedgerTest {
     private static final Payer ACME = new Payer("acme", 7);
     private static final List<Charge> ONE_REQUEST = List.of(new Charge(ACME, new Traffic(0, 0, 1)));
 
-    private UsageLedger ledger = new UsageLedger();
+    private final Map<Long, Long> sizes = new HashMap<>();
+    private UsageLedger ledger = newLedger();
+
+    private UsageLedger newLedger() {
+        return new UsageLedger(id -> sizes.getOrDefault(id, 0L));
+    }
+
+    private List<Charge> charges() {
+        return everything().balances().stream().map(Balance::toCharge).toList();
+    }
+
+    private LedgerExtract everything() {
+        return ledger.extract(0, _ -> true);
+    }
+
+    private List<HourlyBills.Bill> hours(int first, int end, List<LedgerExtract> archive) {
+        var bills = new HourlyBills(new UsageStatement(List.of(everything())), first, end, 0, payer -> Optional.of(payer.tenant()));
+        archive.forEach(bills::addArchived);
+        return bills.bills();
+    }
 
     private void apply(Payload payload) {
         ledger.apply(new Entry(0, 1, 0, payload));
     }
 
     private void write(long pieceId, int bytes) {
+sizes.merge(pieceId, (long) bytes, Long::sum);
         ledger.applyBatch(
                 new Entry(0, 1, 0, new Payload.Batch(pieceId, new BatchBytes(new byte[0]))),
                 pieceId,
@@ -44,7 +72,7 @@ class UsageLedgerTest {
     }
 
     private Traffic bill() {
-        return ledger.charges("acme").stream().map(Charge::traffic).reduce(Traffic.NONE, Traffic::plus);
+        return charges().stream().map(Charge::traffic).reduce(Traffic.NONE, Traffic::plus);
     }
 
     @Test
@@ -54,7 +82,7 @@ class UsageLedgerTest {
         ledger.onDeleted(1, 0);
         write(1, 50);
 
-        assertThat(ledger.charges(null)).containsExactly(new Charge(ACME, new Traffic(100, 0, 0)));
+        assertThat(charges()).containsExactly(new Charge(ACME, new Traffic(100, 0, 0)));
     }
 
     @Test
@@ -65,7 +93,7 @@ class UsageLedgerTest {
             write(piece, 1 << piece);
         }
 
-        assertThat(ledger.charges(null))
+        assertThat(charges())
                 .allMatch(charge -> charge.traffic().bytesIn() == 1L << payers.indexOf(charge.payer()))
                 .hasSize(3);
     }
@@ -99,12 +127,115 @@ class UsageLedgerTest {
         byte[] whole = written(Scope.WHOLE);
         byte[] second = written(Scope.CHANGED);
 
-        ledger = new UsageLedger();
+        ledger = newLedger();
         List.of(first, second, second).forEach(section -> ledger.read(new ByteReader(section)));
 
-        assertThat(second).hasSizeLessThan(200);
+        assertThat(second).hasSizeLessThan(400);
         assertThat(written(Scope.WHOLE)).isEqualTo(whole);
-        assertThat(written(Scope.CHANGED)).hasSize(4 * Integer.BYTES);
+        assertThat(written(Scope.CHANGED)).hasSize(56);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void anyPeriodsHoursAreRightAcrossCheckpointsAndRepeatedArchiving(long seed) {
+        var random = new Random(seed);
+        int count = 150;
+        long[][] bytesIn = new long[3][count];
+        long[][] stored = new long[3][count];
+        List<byte[]> sections = new ArrayList<>();
+        List<LedgerExtract> archive = new ArrayList<>();
+        for (int hour = 1; hour < count; hour++) {
+            apply(new UsageEntry.StartHour(hour));
+            for (int piece = 0; piece < 3; piece++) {
+                if (hour == 1 || random.nextInt(3) == 0) {
+                    apply(new BillPiece(piece, new Payer("t" + piece, 0)));
+                    bytesIn[piece][hour] = random.nextInt(1, 1 << 30);
+                    write(piece, (int) bytesIn[piece][hour]);
+                } else if (random.nextInt(9) == 0) {
+                    sizes.computeIfPresent((long) piece, (_, size) -> size / 2 + 1);
+                    ledger.onTrimmed(piece, 0);
+                }
+                stored[piece][hour] = sizes.getOrDefault((long) piece, 0L);
+            }
+            LedgerExtract all = everything();
+            if (all.hours().size() > 24) {
+                archive.add(new LedgerExtract(0, all.firstSerial(), all.balances(), all.hours().subList(0, 24)));
+                if (random.nextInt(3) == 0) {
+                    apply(new UsageEntry.DropHours(all.firstSerial() + 24));
+                }
+            }
+            if (random.nextInt(4) == 0) {
+                sections.addAll(Collections.nCopies(2, written(Scope.CHANGED)));
+            }
+            if (random.nextInt(9) == 0) {
+                sections.add(written(Scope.CHANGED));
+                ledger = newLedger();
+                sections.forEach(section -> ledger.read(new ByteReader(section)));
+            }
+        }
+
+        for (int period = 0; period < 20; period++) {
+            int first = random.nextInt(1, count - 1);
+            int end = random.nextInt(first + 1, count + 1);
+            List<HourlyBills.Bill> bills = hours(first, end, archive);
+            for (int piece = 0; piece < 3; piece++) {
+                assertThat(bills.get(piece).bytesIn()).isEqualTo(Arrays.copyOfRange(bytesIn[piece], first, end));
+                assertThat(bills.get(piece).storedBytes()).isEqualTo(Arrays.copyOfRange(stored[piece], first, end));
+            }
+        }
+    }
+
+    @Test
+    void anIdleTenantCostsNothingForAYearAndIsStillBilledForWhatItStores() {
+        apply(new BillPiece(1, ACME));
+        write(1, 100);
+        apply(new UsageEntry.StartHour(1));
+        apply(new UsageEntry.StartHour(2));
+        int size = written(Scope.WHOLE).length;
+
+        IntStream.rangeClosed(3, 8760).forEach(hour -> apply(new UsageEntry.StartHour(hour)));
+
+        assertThat(written(Scope.WHOLE)).hasSize(size);
+        assertThat(hours(5000, 5002, List.of()).getFirst().storedBytes()).containsExactly(100, 100);
+    }
+
+    @Test
+    void withoutAnArchiveHoursAreMergedSoThatMemoryIsBoundedAndNothingIsLost() {
+        apply(new BillPiece(1, ACME));
+        for (int hour = 1; hour <= 2000; hour++) {
+            apply(new UsageEntry.StartHour(hour));
+            write(1, 1);
+        }
+
+        assertThat(everything().hours()).hasSize(Balances.MOST_HOURS_KEPT + 1);
+        assertThat(LongStream.of(hours(1, 2001, List.of()).getFirst().bytesIn()).sum()).isEqualTo(2000);
+    }
+
+    @Test
+    void aBackupThatIsLoadedTwiceRestoresEveryHourOnceAndStoredBytesRunOn() {
+        int tenants = 2 * Charge.MOST_IN_ONE_ENTRY;
+        for (int hour = 1; hour <= 2; hour++) {
+            apply(new UsageEntry.StartHour(hour));
+            for (int piece = 0; piece < tenants; piece++) {
+                apply(new BillPiece(piece, new Payer("t" + piece, 0)));
+                write(piece, hour);
+            }
+        }
+        List<FeaturePayload> backup = ledger.entriesForBackup();
+
+        ledger = newLedger();
+        apply(new Report(3, ReportId.NONE, new ReportId(1, 1), List.of(new Charge(new Payer("t7", 0), Traffic.NONE))));
+        apply(backup.getFirst());
+        backup.forEach(this::apply);
+        backup.forEach(this::apply);
+        IntStream.range(0, tenants).forEach(piece -> apply(new BillPiece(piece, new Payer("t" + piece, 0))));
+        apply(new UsageEntry.StartHour(4));
+
+        assertThat(hours(1, 5, List.of())).hasSize(tenants).allSatisfy(bill -> {
+            assertThat(bill.bytesIn()).containsExactly(1, 2, 0, 0);
+            assertThat(bill.storedBytes()).containsExactly(1, 3, 3, 3);
+        });
+        assertThat(bill().bytesIn()).isEqualTo(3L * tenants);
     }
 
     /** Run 8 counted 30 and was folded. Run 9 counted 4 and never was. Another disk of the node counted 1000. */
@@ -128,7 +259,7 @@ class UsageLedgerTest {
             apply(copy);
             sections.add(written(Scope.CHANGED));
             if (random.nextBoolean()) {
-                ledger = new UsageLedger();
+                ledger = newLedger();
                 sections.forEach(section -> ledger.read(new ByteReader(section)));
             }
         }

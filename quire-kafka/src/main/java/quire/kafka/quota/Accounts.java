@@ -1,5 +1,7 @@
 package quire.kafka.quota;
 
+import java.util.stream.Collectors;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,57 +115,16 @@ public final class Accounts {
                 && broker.cluster().catalog().topicsOf(tenant).isEmpty();
     }
 
-    /** Without traffic, which is in the journals. Of every tenant that has used this node or has data here. It visits every partition, so is not for a loop. */
-    public List<Usage> usage() {
-        Set<String> names = new TreeSet<>(byTenant.keySet());
-        broker.cluster().catalog().topics().forEach(topic -> names.add(topic.tenant()));
-        names.remove(Topic.GROUPS);
-        long deadlineNanos = deadlineForArrivals();
-        return names.stream()
-                .map(tenant -> usage(tenant, deadlineNanos))
-                .filter(usage -> usage.storedBytes() > 0
-                        || usage.unsizedPartitions() > 0
-                        || (byTenant.get(usage.tenant()) instanceof Account open && !open.isFormer()))
-                .toList();
+    /** Of every tenant that has used this node. */
+    public Map<String, Integer> connections() {
+        return byTenant.entrySet().stream()
+                .filter(each -> !each.getValue().isFormer())
+                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().connections()));
     }
 
-    /** May block for a moment, since a partition that is between two pieces has no size yet. */
-    public Usage usage(String tenant) {
-        return usage(tenant, deadlineForArrivals());
-    }
-
-    private static long deadlineForArrivals() {
-        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PartitionLocator.EARLY_MILLIS);
-    }
-
-    private Usage usage(String tenant, long deadlineNanos) {
-        long bytes = 0;
-        long unsized = 0;
-        for (Topic topic : broker.cluster().catalog().topicsOf(tenant)) {
-            for (int index = 0; index < topic.partitionCount(); index++) {
-                Route route = broker.cluster().catalog().routeOf(topic, index);
-                while (isAwaited(route) && System.nanoTime() - deadlineNanos < 0) {
-                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
-                }
-                if (broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route)) {
-                    bytes += journal.retainedBytes(route.pieceId());
-                } else if (isToLead(route)) {
-                    unsized++;
-                }
-            }
-        }
+    public int connections(String tenant) {
         // A starting node may be polled, and its stale metadata must cost no account.
-        Account account = byTenant.get(tenant);
-        int connections = account == null || account.isFormer() ? 0 : account.connections();
-        return new Usage(tenant, 0, 0, 0, connections, bytes, unsized);
-    }
-
-    private boolean isAwaited(Route route) {
-        return isToLead(route) && !(broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route));
-    }
-
-    private boolean isToLead(Route route) {
-        return broker.cluster().topology().journal(route.journal()).leader() == broker.nodeId();
+        return byTenant.get(tenant) instanceof Account account && !account.isFormer() ? account.connections() : 0;
     }
 
     /** For reads and writes that the node makes for a tenant. Any thread may call it. */

@@ -64,21 +64,10 @@ public record PieceSurvey(NodeView node) {
     }
 
     private List<Partition> ask(NodeInfo leader, Topic topic) {
-        try {
-            if (leader.id() == node.broker().nodeId()) {
-                return ofThisNode(topic.number()).partitions();
-            }
-            return new ApiClient(
-                            node.broker().cluster().clusterId(),
-                            leader.id(),
-                            leader.address(),
-                            PATIENCE,
-                            HttpAccess.ofNode(node.tls()))
-                    .piecesServed(topic.number())
-                    .partitions();
-        } catch (IOException | ApiException _) {
-            return List.of();
-        }
+        return new NodeSurvey(node, PATIENCE)
+                .ask(leader, () -> ofThisNode(topic.number()), other -> other.piecesServed(topic.number()))
+                .map(PiecesReport::partitions)
+                .orElse(List.of());
     }
 
     /** Has only the partitions that are served here. Blocks until that is confirmed, since a deposed leader would list deleted messages. */

@@ -21,7 +21,6 @@ import quire.http.Response;
 import quire.http.report.TenantReport;
 import quire.http.report.UsageReport;
 import quire.input.Unit;
-import quire.kafka.quota.Usage;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.Catalog;
@@ -53,59 +52,7 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
         return Response.json(TenantReport.of(request.text("name"), node.syncedCatalog()));
     }
 
-    /** Answers whether a journal has all that this node has counted, also under an earlier release. */
-    public Response saveUsage() {
-        return Response.json(node.billing().save() && node.billing().isCarriedOver());
-    }
-
-    public Response usage(Request request) {
-        String tenant = request.has("tenant") ? request.text("tenant") : null;
-        // Bills can't be worked out again, so they are given without a controller too.
-        boolean stale = !node.broker().sync().join();
-        ClusterState cluster = node.broker().cluster();
-        String placement = placement(cluster, tenant);
-        SortedMap<String, Usage> present = new TreeMap<>();
-        (tenant == null ? node.accounts().usage() : List.of(node.accounts().usage(tenant)))
-                .forEach(each -> present.put(each.tenant(), each));
-        boolean stoodStill = placement.equals(placement(cluster, tenant));
-        UsageStatement statement = node.billing().statement(tenant);
-        List<Usage> former = new ArrayList<>();
-        statement.bills(cluster.catalog().tenants()).forEach((name, traffic) -> {
-            if (name.equals(Payer.tenantOf(name))) {
-                present.merge(name, Usage.of(name, traffic), Usage::plus);
-            } else {
-                former.add(Usage.of(name, traffic));
-            }
-        });
-        return Response.json(new UsageReport(
-                node.broker().nodeId(),
-                List.copyOf(present.values()),
-                former,
-                statement.journals(),
-                stoodStill ? placement : "",
-                stale));
-    }
-
-    /** For all tenants it leaves new topics out, or it would never stand still in a large cluster. */
-    public static String placement(ClusterState cluster, @Nullable String tenant) {
-        // First, so that the routing has all their journals.
-        List<Topic> topics =
-                tenant == null ? List.of() : List.copyOf(cluster.catalog().topicsOf(tenant));
-        Routing routing = cluster.routing();
-        Stream<Route> routes = tenant == null
-                ? Stream.concat(
-                        routing.topology().journals().stream().map(row -> Route.first(0, row.id())),
-                        routing.routes().all().stream())
-                : topics.stream()
-                        .flatMap(topic -> IntStream.range(0, topic.partitionCount())
-                                .mapToObj(index -> routing.routes().of(topic, index)));
-        return Long.toHexString(routes.mapToLong(route -> {
-                    long place = HashCommon.mix(HashCommon.mix(route.pieceId()) + route.journal());
-                    return HashCommon.mix(
-                            place + routing.topology().journal(route.journal()).leader());
-                })
-                .sum());
-    }
+    
 
     /** Answers with why each tenant wasn't created, or an empty string if it was. */
     public Response create(Request request) {

@@ -1,5 +1,8 @@
 package quire.http.client;
 
+import quire.feature.usage.UsageStatement;
+import quire.http.report.HourlyReport;
+
 import static quire.http.client.ApiClient.escape;
 
 import java.io.IOException;
@@ -33,6 +36,21 @@ public record TenantClient(ApiClient node) {
     public UsageReport usage(@Nullable String tenant) throws IOException {
         return Json.read(
                 node.call("GET", "api/usage" + (tenant == null ? "" : "?tenant=" + escape(tenant))), UsageReport.class);
+    }
+
+    /** For the whole cluster. */
+    public HourlyReport bills(BillQuery query) throws IOException {
+        return Json.read(node.call("GET", "api/bills?" + query.toParameters()), HourlyReport.class);
+    }
+
+    /** The same from the leader of the query's part of the archive, which won't pass the question on. */
+    public HourlyReport billsFromArchive(BillQuery query) throws IOException {
+        return Json.read(node.call("GET", "api/node/bills?" + query.toParameters()), HourlyReport.class);
+    }
+
+    /** Of the journals that the node leads. */
+    public UsageStatement ledgers(BillQuery query) throws IOException {
+        return UsageStatement.decode(node.call("GET", "api/node/ledgers?" + query.toParameters()));
     }
 
     /** Returns why each wasn't created, or an empty string if it was. */

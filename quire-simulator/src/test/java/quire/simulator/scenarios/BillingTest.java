@@ -1,5 +1,16 @@
 package quire.simulator.scenarios;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.usage.Balance;
+import quire.feature.usage.HourlyBills;
+import quire.feature.usage.LedgerHour;
+import quire.simulator.MoveWatch;
+
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,6 +100,72 @@ class BillingTest {
         }
 
         assertThat(bill().bytesIn()).isEqualTo(written);
+    }
+
+    @ParameterizedTest
+    @EnumSource(MoveWatch.Step.class)
+    void storedBytesAreBilledOnceAtEveryStepOfAMove(MoveWatch.Step step) {
+        orders.fill(20);
+        long stored = storedBytes();
+
+        orders.moveAsFarAs(step, (orders.journal() + 1) % cluster.topology().journals().size());
+
+        assertThat(billedAsStored()).isPositive().isEqualTo(stored);
+    }
+
+    @Test
+    void storedBytesFollowATrimOfAMovedPartitionAndItsDeletion() {
+        orders.fill(20);
+        orders.moveTo((orders.journal() + 1) % cluster.topology().journals().size());
+        orders.fill(20);
+        long untrimmed = billedAsStored();
+
+        cluster.await(orders.trimVia(orders.leader(), 10));
+        cluster.runFor(ofSeconds(5));
+        assertThat(billedAsStored()).isEqualTo(storedBytes()).isLessThan(untrimmed);
+
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+        cluster.runFor(ofSeconds(5));
+        assertThat(billedAsStored()).isZero();
+    }
+
+    private long billedAsStored() {
+        return Bills.statementOf(cluster).balances().stream().mapToLong(Balance::storedBytes).sum();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-9000, 9000})
+    void aLeaderWhoseClockIsAYearOffBillsTheRightHoursEvenAfterAnOutage(int errorHours) {
+        int first = 500_000;
+        var hour = new AtomicInteger(first);
+        SimulatedNode wrong = orders.leader();
+        Runnable giveClocks = () -> {
+            cluster.nodes().forEach(node -> cluster.await(Bills.ask(node, usage -> {
+                usage.keepHoursWith(Bills.hostWith(() -> (hour.get() + (node.equals(wrong) ? errorHours : 0)) * LedgerHour.MILLIS + cluster.elapsed().toMillis()));
+                return CompletableFuture.completedFuture(true);
+            })));
+            cluster.runFor(ofSeconds(3));
+        };
+        orders.fill(1);
+        long one = storedBytes();
+        giveClocks.run();
+        hour.incrementAndGet();
+        cluster.runFor(ofSeconds(3));
+        orders.fill(2);
+        long three = storedBytes();
+
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        hour.addAndGet(2);
+        cluster.healAndSettle();
+        giveClocks.run();
+        orders.fill(4);
+
+        assertThat(new HourlyBills(Bills.statementOf(cluster), first - 1, first + 9, 0, payer -> Optional.of(payer.tenant())).bills())
+                .singleElement()
+                .satisfies(bill -> {
+                    assertThat(bill.bytesIn()).containsExactly(0, one, three - one, 0, storedBytes() - three);
+                    assertThat(bill.storedBytes()).containsExactly(0, one, three, three, storedBytes());
+                });
     }
 
     @Test

@@ -1,5 +1,7 @@
 package quire.system.clients;
 
+import quire.system.ShiftedClocks;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -34,20 +36,19 @@ class WrongClockTest {
     private static final String GROUP = "acme.billing";
     private static final int PARTITIONS = 6;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration CLOCK_CACHE = Duration.ofSeconds(1);
-
-    /** The dynamic linker replaces {@code $LIB} with this machine's folder of libraries. */
-    private static final String PRELOAD = "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1";
+    
 
     @RegisterExtension
-    final TestCluster cluster = TestCluster.ofNodes(3).set("journals", 4).placedBy(this::withItsOwnClock);
+    final TestCluster cluster = TestCluster.ofNodes(3).set("journals", 4);
+
+private final ShiftedClocks clocks = new ShiftedClocks(cluster);
 
     private final List<KafkaConsumer<String, String>> members = new ArrayList<>();
 
     @BeforeAll
     static void needsLibfaketime() {
         assumeTrue(
-                Processes.run("env", PRELOAD, "true").err().isEmpty(),
+                ShiftedClocks.areAvailable(),
                 "libfaketime is missing; bin/install-checkers installs it");
     }
 
@@ -88,45 +89,15 @@ class WrongClockTest {
     }
 
     private void shiftClock(int node, Duration ahead) {
-        writeShift(node, ahead);
-        Await.sleep(CLOCK_CACHE.multipliedBy(2));
+        clocks.writeShift(node, ahead);
+        Await.sleep(ShiftedClocks.CLOCK_CACHE.multipliedBy(2));
 
         // A setting that libfaketime ignored would let the test pass with the right time.
         List<String> date =
-                Stream.concat(wrapper(node).stream(), Stream.of("date", "+%s")).toList();
+                Stream.concat(clocks.wrapper(node).stream(), Stream.of("date", "+%s")).toList();
         var shown = Instant.ofEpochSecond(
                 Long.parseLong(Processes.run("", date).checked().strip()));
         assertThat(Duration.between(Instant.now(), shown)).isCloseTo(ahead, Duration.ofMinutes(10));
     }
 
-    private Placement withItsOwnClock(int node) {
-        writeShift(node, Duration.ZERO);
-        return new Placement(
-                "127.0.0.1", cluster.sparePort(), cluster.directory().resolve("node-" + node), wrapper(node));
-    }
-
-    private List<String> wrapper(int node) {
-        return List.of(
-                "env",
-                PRELOAD,
-                "FAKETIME_TIMESTAMP_FILE=" + clockFile(node),
-                "FAKETIME_CACHE_DURATION=" + CLOCK_CACHE.toSeconds(),
-                "FAKETIME_DONT_FAKE_MONOTONIC=1",
-                // Keeps libfaketime out of the JVM's timed waits too.
-                "FAKETIME_FORCE_MONOTONIC_FIX=0");
-    }
-
-    /** Replaces the file in one step, since the node may be reading it. */
-    private void writeShift(int node, Duration ahead) {
-        try {
-            Path next = Files.writeString(cluster.directory().resolve("next-clock"), "+" + ahead.toSeconds() + "\n");
-            Files.move(next, clockFile(node), StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private Path clockFile(int node) {
-        return cluster.directory().resolve("clock-" + node);
-    }
 }

@@ -1,0 +1,249 @@
+package quire.feature.usage;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quire.model.codec.ByteReader;
+import quire.model.codec.ByteWriter;
+import quire.model.codec.MalformedException;
+
+import quire.spi.JournalStateMachine.Scope;
+/**
+ * One journal's totals for each payer, and how they changed in each of its latest hours.
+ *
+ * <pre>
+ * totals   a list of structures: a Balance, then the open hour's Traffic and growth (8)
+ * hours    the open hour (4), how many have been dropped (8), the serial of the first that follows (8), a list of LedgerHour
+ * </pre>
+ */
+final class Balances {
+    /** If the archive takes none for two weeks, further hours are merged, so that memory stays bounded and no usage is lost. */
+    static final int MOST_HOURS_KEPT = 14 * 24;
+
+    /** Changed in place, so that a batch allocates nothing. */
+    private static final class Counts {
+        long bytesIn;
+        long bytesOut;
+        long requests;
+        long stored;
+
+        void add(long moreIn, long moreOut, long moreRequests, long moreStored) {
+            bytesIn += moreIn;
+            bytesOut += moreOut;
+            requests += moreRequests;
+            stored += moreStored;
+        }
+
+        void add(Traffic more, long moreStored) {
+            add(more.bytesIn(), more.bytesOut(), more.requests(), moreStored);
+        }
+
+        Traffic traffic() {
+            return new Traffic(bytesIn, bytesOut, requests);
+        }
+
+        boolean isZero() {
+            return (bytesIn | bytesOut | requests | stored) == 0;
+        }
+    }
+
+    final class Total {
+        final int number;
+        final Payer payer;
+        private Counts ever = new Counts();
+        private @Nullable Counts inOpenHour;
+        private boolean isChanged;
+
+        private Total(int number, Payer payer) {
+            this.number = number;
+            this.payer = payer;
+        }
+
+        void addBatch(int sizeBytes) {
+            ever.add(sizeBytes, 0, 0, sizeBytes);
+            open().add(sizeBytes, 0, 0, sizeBytes);
+            noteChange();
+        }
+
+        void add(Traffic more, long moreStored) {
+            ever.add(more, moreStored);
+            open().add(more, moreStored);
+            noteChange();
+        }
+
+        /** For traffic of long ago, which must not show in the present hour. */
+        void addEarlier(Traffic more) {
+            ever.add(more, 0);
+            noteChange();
+        }
+
+        private Counts open() {
+            if (inOpenHour == null) {
+                inOpenHour = new Counts();
+                active.set(number);
+            }
+            return inOpenHour;
+        }
+
+        private void noteChange() {
+            if (!isChanged) {
+                isChanged = true;
+                changed.set(number);
+            }
+        }
+
+        private Balance toBalance() {
+            return new Balance(number, payer, ever.traffic(), ever.stored);
+        }
+
+        private void write(ByteWriter out) {
+            Counts lately = Objects.requireNonNullElseGet(inOpenHour, Counts::new);
+            out.struct(toBalance(), Balance::write).struct(lately.traffic(), Traffic::write).int64(lately.stored);
+        }
+    }
+
+    private final List<Total> byNumber = new ArrayList<>();
+    private final Map<Payer, Total> byPayer = new HashMap<>();
+    private final BitSet active = new BitSet();
+    private final BitSet changed = new BitSet();
+    private final List<LedgerHour> closed = new ArrayList<>();
+    private int openHour = LedgerHour.UNKNOWN;
+    private long firstSerial;
+    private long firstUnwrittenSerial;
+
+    Total of(Payer payer) {
+        return byPayer.computeIfAbsent(payer, _ -> {
+            byNumber.add(new Total(byNumber.size(), payer));
+            byNumber.getLast().noteChange();
+            return byNumber.getLast();
+        });
+    }
+
+    Total numbered(int number) {
+        if (number < 0 || number >= byNumber.size()) {
+            throw new MalformedException("there is no payer number " + number);
+        }
+        return byNumber.get(number);
+    }
+
+    boolean isEmpty() {
+        return byNumber.isEmpty();
+    }
+
+    int openHour() {
+        return openHour;
+    }
+
+    long firstSerial() {
+        return firstSerial;
+    }
+
+    int closedHours() {
+        return closed.size();
+    }
+
+    /** It may be an earlier hour, if the cluster's clocks have been put back. That hour then has several lists of rows. */
+    void startHour(int hour) {
+        if (hour != openHour && openHour != LedgerHour.UNKNOWN && closed.size() < MOST_HOURS_KEPT) {
+            LedgerHour ended = openRows(_ -> true);
+            if (ended.rows().length > 0) {
+                closed.add(ended);
+            }
+            totalsIn(active).forEach(total -> {
+total.inOpenHour = null;
+total.noteChange();
+});
+            active.clear();
+        }
+        openHour = hour;
+    }
+
+    private LedgerHour openRows(Predicate<String> isTenantWanted) {
+        return LedgerHour.of(openHour, totalsIn(active)
+                .filter(total -> !total.open().isZero() && isTenantWanted.test(total.payer.tenant()))
+                .map(total -> new LedgerHour.Row(total.number, total.open().traffic(), total.open().stored)));
+    }
+
+    private Stream<Total> totalsIn(BitSet numbers) {
+        return numbers.stream().mapToObj(byNumber::get);
+    }
+
+    void dropHoursBefore(long serial) {
+        closed.subList(0, Math.clamp(serial - firstSerial, 0, closed.size())).clear();
+        firstSerial = Math.max(firstSerial, serial);
+    }
+
+    /** The open hour comes last. */
+    LedgerExtract extract(int journal, Predicate<String> isTenantWanted) {
+        return new LedgerExtract(journal, firstSerial,
+                byNumber.stream().filter(total -> isTenantWanted.test(total.payer.tenant())).map(Total::toBalance).toList(),
+                Stream.concat(closed.stream(), Stream.of(openRows(isTenantWanted))).toList());
+    }
+
+    /** The backup's hours go before any that this journal has closed itself. All its parts have the same hours. */
+    void restore(LedgerExtract part, boolean isFirst) {
+        if (isFirst) {
+            firstSerial = part.firstSerial();
+            closed.addAll(0, part.restrictedTo(List.of()).hours());
+        }
+        Map<Integer, Total> byOldNumber = new HashMap<>();
+        for (Balance old : part.balances()) {
+            Total total = of(old.payer());
+            byOldNumber.put(old.number(), total);
+            total.addEarlier(old.traffic());
+            // Its restored pieces count as growth, though they were stored before.
+            total.open().add(Traffic.NONE, -old.storedBytes());
+        }
+        for (int i = 0; i < part.hours().size(); i++) {
+            
+            Stream<LedgerHour.Row> rows = part.hours().get(i).decode().map(row -> new LedgerHour.Row(
+                    Objects.requireNonNull(byOldNumber.get(row.number())).number, row.traffic(), row.storedGrowth()));
+            closed.set(i, LedgerHour.of(closed.get(i).hour(), Stream.concat(closed.get(i).decode(), rows)));
+        }
+        firstUnwrittenSerial = firstSerial;
+    }
+
+    void write(ByteWriter out, Scope scope) {
+        List<Total> wanted = scope == Scope.WHOLE ? byNumber : totalsIn(changed).toList();
+        int from = scope == Scope.WHOLE ? 0 : Math.clamp(firstUnwrittenSerial - firstSerial, 0, closed.size());
+        out.structs(wanted, Total::write).int32(openHour).int64(firstSerial).int64(firstSerial + from)
+                .structs(closed.subList(from, closed.size()), LedgerHour::write);
+        if (scope == Scope.CHANGED) {
+            forgetChanges();
+        }
+    }
+
+    void read(ByteReader in) {
+        var _ = in.structs(this::readTotal);
+        openHour = in.int32();
+        dropHoursBefore(in.int64());
+        closed.subList(Math.clamp(in.int64() - firstSerial, 0, closed.size()), closed.size()).clear();
+        closed.addAll(in.structs(LedgerHour::read));
+        forgetChanges();
+    }
+
+    /** They come in the order of their numbers, so a new one gets the number that it had. */
+    private Total readTotal(ByteReader in) {
+        Balance balance = in.struct(Balance::read);
+        Total total = of(balance.payer());
+        total.ever = new Counts();
+        total.ever.add(balance.traffic(), balance.storedBytes());
+        var lately = new Counts();
+        lately.add(in.struct(Traffic::read), in.int64());
+        total.inOpenHour = lately.isZero() ? null : lately;
+        active.set(total.number, !lately.isZero());
+        return total;
+    }
+
+    private void forgetChanges() {
+        totalsIn(changed).forEach(total -> total.isChanged = false);
+        changed.clear();
+        firstUnwrittenSerial = firstSerial + closed.size();
+    }
+}

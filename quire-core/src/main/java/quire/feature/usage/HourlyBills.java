@@ -1,0 +1,143 @@
+package quire.feature.usage;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Works out tenants' hours in a period, from every journal's ledger and from the archive. An idle tenant has no rows, so what it
+ * stored in an hour is what it stores now, less all growth since. So it needs the archive from the period's start up to the present.
+ */
+public final class HourlyBills {
+    /**
+     * Each array has a number for each hour of the period.
+     *
+     * @param tenant as in {@link Payer#billName}
+     * @param storedBytes at each hour's end, or now
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Bill(String tenant, long[] bytesIn, long[] bytesOut, long[] requests, long[] storedBytes) {
+        public boolean isEmptyAt(int index) {
+            return (bytesIn[index] | bytesOut[index] | requests[index] | storedBytes[index]) == 0;
+        }
+    }
+
+    /** Until it is finished, the bill's stored bytes are each hour's growth. */
+    private final class Draft {
+        final Bill bill;
+        long storedAtEnd;
+
+        Draft(String name) {
+            bill = new Bill(name, new long[hours], new long[hours], new long[hours], new long[hours]);
+        }
+
+        void add(int hour, LedgerHour.Row row) {
+            int index = (hour == LedgerHour.UNKNOWN ? presentHour : hour) - firstHour;
+            if (index >= hours) {
+                storedAtEnd -= row.storedGrowth();
+            } else if (index >= 0) {
+                bill.bytesIn[index] += row.traffic().bytesIn();
+                bill.bytesOut[index] += row.traffic().bytesOut();
+                bill.requests[index] += row.traffic().requests();
+                bill.storedBytes[index] += row.storedGrowth();
+            }
+        }
+
+        Bill finish() {
+            long[] stored = new long[hours];
+            long level = storedAtEnd;
+            for (int index = hours - 1; index >= 0; index--) {
+                stored[index] = level;
+                level -= bill.storedBytes[index];
+            }
+            return new Bill(bill.tenant, bill.bytesIn, bill.bytesOut, bill.requests, stored);
+        }
+    }
+
+    private record Source(int journal, Payer payer) {}
+
+    private final int firstHour;
+    private final int presentHour;
+    private final int hours;
+    private final Function<Payer, Optional<String>> billName;
+    private final Map<Integer, Long> firstKeptSerials = new HashMap<>();
+    private final Map<Source, Long> lastArchivedSerials = new HashMap<>();
+    private final SortedMap<String, Draft> drafts = new TreeMap<>();
+
+    /**
+     * @param ledgers has every journal, and was taken before the archive is read. Of a journal that it has twice, one counts.
+     * @param endHour the first that isn't wanted. Those that haven't begun are left out too.
+     * @param ownHour by the caller's clock, which counts only if no journal knows the time
+     * @param billName empty for a payer that isn't wanted
+     */
+    public HourlyBills(UsageStatement ledgers, int firstHour, int endHour, int ownHour, Function<Payer, Optional<String>> billName) {
+        this.firstHour = firstHour;
+        this.presentHour = ledgers.ledgers().stream()
+                .mapToInt(ledger -> ledger.hours().getLast().hour())
+                .filter(hour -> hour != LedgerHour.UNKNOWN)
+                .max()
+                .orElse(ownHour);
+        this.hours = Math.max(0, Math.min(endHour, presentHour + 1) - firstHour);
+        this.billName = billName;
+        for (LedgerExtract ledger : ledgers.ledgers()) {
+            if (firstKeptSerials.putIfAbsent(ledger.journal(), ledger.firstSerial()) == null || ledger.journal() == LedgerExtract.NO_JOURNAL) {
+                ledger.balances().forEach(balance -> draftOf(balance).ifPresent(draft -> draft.storedAtEnd += balance.storedBytes()));
+                addRows(ledger.balances(), ledger.hours());
+            }
+        }
+    }
+
+    /** Whether any journal has dropped hours. */
+    public boolean needsArchive() {
+        return firstKeptSerials.values().stream().anyMatch(serial -> serial > 0);
+    }
+
+    /** In the archive's order. It ignores hours that the journal's ledger still had, and repeats, which come no earlier than their originals. */
+    public void addArchived(LedgerExtract part) {
+        if (part.firstSerial() >= firstKeptSerials.getOrDefault(part.journal(), 0L)) {
+            return;
+        }
+        List<Balance> unseen = new ArrayList<>();
+        for (Balance balance : part.balances()) {
+            var source = new Source(part.journal(), balance.payer());
+            if (lastArchivedSerials.getOrDefault(source, -1L) < part.firstSerial()) {
+                lastArchivedSerials.put(source, part.firstSerial());
+                unseen.add(balance);
+            }
+        }
+        addRows(unseen, part.hours());
+    }
+
+    private Optional<Draft> draftOf(Balance balance) {
+        return billName.apply(balance.payer()).map(name -> drafts.computeIfAbsent(name, Draft::new));
+    }
+
+    private void addRows(List<Balance> wanted, List<LedgerHour> rows) {
+        Map<Integer, Draft> byNumber = new HashMap<>();
+        wanted.forEach(balance -> draftOf(balance).ifPresent(draft -> byNumber.put(balance.number(), draft)));
+        if (byNumber.isEmpty()) {
+            return;
+        }
+        for (LedgerHour hour : rows) {
+            hour.decode().forEach(row -> {
+                if (byNumber.get(row.number()) instanceof Draft draft) {
+                    draft.add(hour.hour(), row);
+                }
+            });
+        }
+    }
+
+    /** By name, without those that neither used nor stored anything in the period. */
+    public List<Bill> bills() {
+        return drafts.values().stream()
+                .map(Draft::finish)
+                .filter(bill -> !IntStream.range(0, hours).allMatch(bill::isEmptyAt))
+                .toList();
+    }
+}
