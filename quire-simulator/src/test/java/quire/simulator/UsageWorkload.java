@@ -78,6 +78,9 @@ private static final String COUNTED = "counted";
     private long mostOffered;
     private long mostCarried;
     private int run;
+private long clockMillis = FIRST_HOUR * LedgerHour.MILLIS;
+private Duration clockSetAt = Duration.ZERO;
+private int clockSpeed = 1;
 
     UsageWorkload(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -88,12 +91,14 @@ private static final String COUNTED = "counted";
 
     @Override
     public void start() {
-        keepUsing(++run);
+        setClockSpeed(CLOCK_SPEED);
+keepUsing(++run);
     }
 
     @Override
     public void stop() {
-        run++;
+        setClockSpeed(1);
+run++;
     }
 
     private void keepUsing(int thisRun) {
@@ -130,7 +135,13 @@ private static final String COUNTED = "counted";
     }
 
     private long fastClockMillis() {
-        return FIRST_HOUR * LedgerHour.MILLIS + cluster.elapsed().toMillis() * CLOCK_SPEED;
+        return clockMillis + cluster.elapsed().minus(clockSetAt).toMillis() * clockSpeed;
+}
+
+private void setClockSpeed(int speed) {
+clockMillis = fastClockMillis();
+clockSetAt = cluster.elapsed();
+clockSpeed = speed;
     }
 
     private void count(Meter meter) {

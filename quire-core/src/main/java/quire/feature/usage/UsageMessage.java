@@ -57,6 +57,6 @@ public sealed interface UsageMessage extends Message {
             .add(131, CarriedSaved.class, (m, out) -> out.int64(m.id()), in -> new CarriedSaved(in.int64()))
 .add(132, AskTime.class, (m, out) -> out.int64(m.id()), in -> new AskTime(in.int64()))
 .add(133, WallTime.class, (m, out) -> out.int64(m.id()).int64(m.millis()), in -> new WallTime(in.int64(), in.int64()))
-.add(134, ArchiveHours.class, (m, out) -> out.int64(m.id()).int32(m.partition()).struct(m.batch(), BatchBytes::write), in -> new ArchiveHours(in.int64(), in.int32(), in.struct(BatchBytes::read)))
+.add(134, ArchiveHours.class, (m, out) -> m.batch().write(out.int64(m.id()).int32(m.partition())), in -> new ArchiveHours(in.int64(), in.int32(), BatchBytes.read(in)))
 .add(135, HoursArchived.class, (m, out) -> out.int64(m.id()), in -> new HoursArchived(in.int64()));
 }

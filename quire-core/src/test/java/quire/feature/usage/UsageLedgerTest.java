@@ -132,7 +132,7 @@ sizes.merge(pieceId, (long) bytes, Long::sum);
 
         assertThat(second).hasSizeLessThan(400);
         assertThat(written(Scope.WHOLE)).isEqualTo(whole);
-        assertThat(written(Scope.CHANGED)).hasSize(56);
+        assertThat(written(Scope.CHANGED)).hasSize(52);
     }
 
     @ParameterizedTest

@@ -108,7 +108,8 @@ class BillingTest {
         orders.fill(20);
         long stored = storedBytes();
 
-        orders.moveAsFarAs(step, (orders.journal() + 1) % cluster.topology().journals().size());
+        cluster.runFor(ofSeconds(5));
+orders.moveAsFarAs(step, (orders.journal() + 1) % cluster.topology().journals().size());
 
         assertThat(billedAsStored()).isPositive().isEqualTo(stored);
     }

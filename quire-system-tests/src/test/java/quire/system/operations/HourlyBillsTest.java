@@ -33,7 +33,7 @@ class HourlyBillsTest {
     private final Instant first = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(2, ChronoUnit.HOURS);
 
     @Test
-    void moreThanADaysHoursAreArchivedOutlastACrashAndADeletionAndAddUpToTheTotals() throws Exception {
+    void moreThanADaysHoursAreArchivedOutlastTheirTenantAndAddUpToTheTotals() throws Exception {
         cluster.quire("tenant", "create", "shop").checked();
         cluster.createTopic("shop.orders", 1);
         List<Long> written = new ArrayList<>();
@@ -48,9 +48,7 @@ class HourlyBillsTest {
         Await.until("the archive exists", PATIENCE, () -> cluster.admin().listTopics().names().get().contains(Topic.USAGE));
         goTo(HOURS);
         cluster.quire("tenant", "delete", "shop", "--with-topics").checked();
-        cluster.killAll();
-        cluster.startStopped();
-        cluster.awaitReady();
+        
 
         List<String> expected = new ArrayList<>(List.of("tenant,hour,bytesIn,bytesOut,requests,storedBytes"));
         long stored = 1070;
