@@ -40,7 +40,7 @@ import quire.simulator.SimulatedPartition;
 class BillingTest {
     private static final List<Charge> ONE_REQUEST = List.of(new Charge(new Payer("acme", 0), new Traffic(0, 0, 1)));
 
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).start();
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).journals(2).start();
     private final SimulatedPartition orders = cluster.createPartition("acme.orders");
 
     private Traffic bill() {
@@ -108,8 +108,7 @@ class BillingTest {
         orders.fill(20);
         long stored = storedBytes();
 
-        cluster.runFor(ofSeconds(5));
-orders.moveAsFarAs(step, (orders.journal() + 1) % cluster.topology().journals().size());
+        orders.moveAsFarAs(step, (orders.journal() + 1) % cluster.topology().journals().size());
 
         assertThat(billedAsStored()).isPositive().isEqualTo(stored);
     }
