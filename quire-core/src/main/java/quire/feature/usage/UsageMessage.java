@@ -13,7 +13,7 @@ import quire.spi.MessageFamily;
 public sealed interface UsageMessage extends Message {
     @Override
     default Lane lane() {
-        return Lane.BULK;
+        return this instanceof AskTime || this instanceof WallTime ? Lane.CONTROL : Lane.BULK;
     }
 
     /** @param isAwaited by an operator, or by a node that is stopping. Only then may it take room on a full disk. */

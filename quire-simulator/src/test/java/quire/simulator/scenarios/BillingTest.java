@@ -40,7 +40,7 @@ import quire.simulator.SimulatedPartition;
 class BillingTest {
     private static final List<Charge> ONE_REQUEST = List.of(new Charge(new Payer("acme", 0), new Traffic(0, 0, 1)));
 
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).journals(2).start();
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).start();
     private final SimulatedPartition orders = cluster.createPartition("acme.orders");
 
     private Traffic bill() {
@@ -89,7 +89,7 @@ class BillingTest {
     @Test
     void aBillStaysThroughAMoveLostDisksAndTheTopicsDeletion() {
         orders.fill(20);
-        orders.moveTo((orders.journal() + 1) % cluster.topology().journals().size());
+        orders.moveTo(anotherJournal());
         orders.fill(20);
         long written = storedBytes();
 
@@ -108,7 +108,7 @@ class BillingTest {
         orders.fill(20);
         long stored = storedBytes();
 
-        orders.moveAsFarAs(step, (orders.journal() + 1) % cluster.topology().journals().size());
+        orders.moveAsFarAs(step, anotherJournal());
 
         assertThat(billedAsStored()).isPositive().isEqualTo(stored);
     }
@@ -116,7 +116,7 @@ class BillingTest {
     @Test
     void storedBytesFollowATrimOfAMovedPartitionAndItsDeletion() {
         orders.fill(20);
-        orders.moveTo((orders.journal() + 1) % cluster.topology().journals().size());
+        orders.moveTo(anotherJournal());
         orders.fill(20);
         long untrimmed = billedAsStored();
 
@@ -127,6 +127,13 @@ class BillingTest {
         cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
         cluster.runFor(ofSeconds(5));
         assertThat(billedAsStored()).isZero();
+    }
+
+    /** Journals are made as partitions need them. */
+    private int anotherJournal() {
+        cluster.createTopic("other.wide", 100, Map.of());
+        cluster.healAndSettle();
+        return orders.journal() + 1;
     }
 
     private long billedAsStored() {
