@@ -71,6 +71,7 @@ long notedAtCheckpoint = -1;
     private long bytesInRows;
     private int restoredParts;
 private long checkpoints;
+private boolean isUsed;
 
     UsageLedger(LongUnaryOperator sizeOfPiece) {
         this.sizeOfPiece = sizeOfPiece;
@@ -78,6 +79,7 @@ private long checkpoints;
 
     @Override
     public void apply(Entry entry) {
+isUsed |= entry.payload() instanceof UsageEntry;
         switch (entry.payload()) {
             case BillPiece(long pieceId, Payer payer) -> assign(pieceId, payer.equals(Payer.NOBODY) ? null : balances.of(payer));
             case Report report when report.follows().equals(lastReportOf(report.node())) -> {
@@ -132,7 +134,8 @@ pieces.noteChange(pieceId);
     }
 
     private void assign(long pieceId, Balances.@Nullable Total payer) {
-        resize(pieceId, 0);
+        isUsed = true;
+resize(pieceId, 0);
         pieces.put(pieceId, new BilledPiece(payer, 0));
         resize(pieceId, sizeOfPiece.applyAsLong(pieceId));
     }
@@ -195,7 +198,8 @@ checkpoints += scope == Scope.CHANGED ? 1 : 0;
 
     @Override
     public void read(ByteReader in) {
-        balances.read(in);
+        isUsed = true;
+balances.read(in);
         pieces.read(in);
         lastReports.read(in);
         carried.read(in);
@@ -203,7 +207,12 @@ checkpoints += scope == Scope.CHANGED ? 1 : 0;
         bytesInRows = in.int64();
     }
 
-    private BilledPiece readPiece(ByteReader in) {
+    @Override
+public boolean isUnused() {
+return !isUsed;
+}
+
+private BilledPiece readPiece(ByteReader in) {
         int number = in.int32();
         return new BilledPiece(number == NO_PAYER ? null : balances.numbered(number), in.int64());
     }
