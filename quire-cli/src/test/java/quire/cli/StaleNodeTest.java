@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,7 @@ class StaleNodeTest {
 
     private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Queue<ClusterReport> nextReports = new ConcurrentLinkedQueue<>();
-    
+
     private volatile boolean usageIsStale;
     private volatile boolean savesUsage = true;
     private volatile List<Integer> ledJournals = List.of();
@@ -138,8 +137,6 @@ class StaleNodeTest {
         assertThat(nextReports).isEmpty();
     }
 
-    
-
     @Test
     void aBillFailsIfANodeCannotSaveWhatItHasCounted() {
         report = report(true, here(1));
@@ -203,8 +200,6 @@ class StaleNodeTest {
             exchange.getResponseBody().write(body);
         }
     }
-
-    
 
     private static ClusterReport.Node seven(Duty duty, int holds) {
         return new ClusterReport.Node(

@@ -34,7 +34,6 @@ public final class SparseRows<R> {
         return rows.get(key);
     }
 
-    
     public void put(long key, R row) {
         rows.put(key, row);
         changed.add(key);

@@ -1,15 +1,15 @@
 package quire.input;
 
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.ChronoUnit;
-import java.util.Locale;
-
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+
 /** Points in time, as people write them. */
 public final class Times {
     private static final DateTimeFormatter FORMAT = new DateTimeFormatterBuilder()
@@ -33,10 +33,12 @@ public final class Times {
         try {
             time = OffsetDateTime.parse(text, FORMAT).toInstant();
         } catch (DateTimeParseException _) {
-            throw new InputException(name + " takes a time like 2027-01, 2027-01-04 or 2027-01-04T09:00Z, not '" + text + "'");
+            throw new InputException(
+                    name + " takes a time like 2027-01, 2027-01-04 or 2027-01-04T09:00Z, not '" + text + "'");
         }
         if (!time.truncatedTo(ChronoUnit.HOURS).equals(time)) {
-            throw new InputException(name + " must be a whole hour in UTC, such as " + time.truncatedTo(ChronoUnit.HOURS));
+            throw new InputException(
+                    name + " must be a whole hour in UTC, such as " + time.truncatedTo(ChronoUnit.HOURS));
         }
         return time;
     }

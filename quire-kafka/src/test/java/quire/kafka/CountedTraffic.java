@@ -5,7 +5,6 @@ import java.util.List;
 import quire.broker.Broker;
 import quire.feature.usage.Charge;
 import quire.feature.usage.Traffic;
-import quire.feature.usage.UsageStatement;
 
 /** Takes a server's counts, as the engine would. */
 final class CountedTraffic {
@@ -21,6 +20,11 @@ final class CountedTraffic {
     /** All so far. */
     Traffic of(String billName) {
         taken.addAll(server.accounts().takeCounts());
-        return taken.stream().filter(charge -> charge.payer().billName(broker.cluster().catalog().tenants()).equals(billName)).map(Charge::traffic).reduce(Traffic.NONE, Traffic::plus);
+        return taken.stream()
+                .filter(charge -> charge.payer()
+                        .billName(broker.cluster().catalog().tenants())
+                        .equals(billName))
+                .map(Charge::traffic)
+                .reduce(Traffic.NONE, Traffic::plus);
     }
 }

@@ -524,7 +524,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     public long storedBytes(String tenant) {
         return cluster().catalog().topicsOf(tenant).stream()
-                .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(index -> cluster().catalog().routeOf(topic, index)))
+                .flatMap(topic -> IntStream.range(0, topic.partitionCount())
+                        .mapToObj(index -> cluster().catalog().routeOf(topic, index)))
                 .mapToLong(route -> Objects.requireNonNull(led(route.journal())).retainedBytes(route.pieceId()))
                 .sum();
     }

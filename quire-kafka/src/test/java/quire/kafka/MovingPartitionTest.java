@@ -11,7 +11,6 @@ import static quire.kafka.TestServer.await;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -197,8 +196,6 @@ class MovingPartitionTest {
 
         assertThat(consumer.isClosedByServer()).isTrue();
     }
-
-    
 
     @Test
     void onlyTheFetchThatFollowsAQuestionAboutAnEpochIsNotParked() {

@@ -57,8 +57,6 @@ class QuotaTest {
         return client.receive(ProduceResponseData.class);
     }
 
-    
-
     @Test
     void aWriterInDebtIsToldSoAndLeftUnreadOnEveryConnectionUntilItsQuotaIsRaised() {
         node.broker.createTopic("mallory.loot", 1);

@@ -48,8 +48,7 @@ class TenantControlsApiTest {
     void aSuspendedTenantIsShutOutAndOnlyThoseWhoKnowItsPasswordAreToldWhy() {
         setSuspended(true);
         TestServer.await(
-                "its connection is closed",
-                () -> node.server.accounts().connections("acme") == 0);
+                "its connection is closed", () -> node.server.accounts().connections("acme") == 0);
         assertThat(answerTo(SecureServer.PASSWORD)).contains("suspended");
         assertThat(answerTo("a guess")).doesNotContain("suspended");
         node.connectAs("mallory").close();

@@ -1,8 +1,6 @@
 package quire.http;
 
 import java.util.function.Predicate;
-
-import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageStatement;
 
 /** A node's part in tenants' bills. */
@@ -14,5 +12,5 @@ public interface Billing {
     boolean save();
 
     /** Of the journals that the node leads. It may wait too. */
- UsageStatement statement(Predicate<String> isTenantWanted);
+    UsageStatement statement(Predicate<String> isTenantWanted);
 }

@@ -31,7 +31,8 @@ public final class HttpAuthenticator {
     private static final long DOOR_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(3500);
 
     private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/serving", "/health/ready");
-    private static final Set<String> FOR_NODES = Set.of("/api/node", "/api/node/pieces", "/api/node/ledgers", "/api/node/bills");
+    private static final Set<String> FOR_NODES =
+            Set.of("/api/node", "/api/node/pieces", "/api/node/ledgers", "/api/node/bills");
 
     /** It only hastens what a node does anyway, and a bill can't be read whole without it. */
     private static final String SAVE_USAGE = "POST /api/usage/save";

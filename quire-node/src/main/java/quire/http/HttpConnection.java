@@ -1,7 +1,5 @@
 package quire.http;
 
-import quire.input.InputException;
-
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -24,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.http.client.ApiClient;
+import quire.input.InputException;
 import quire.pacing.LateBytes;
 import quire.pacing.SocketCancellation;
 

@@ -1,11 +1,7 @@
 package quire.http;
 
-import quire.http.bills.UsageRoutes;
-import quire.http.client.BillQuery;
-
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -17,6 +13,8 @@ import quire.http.admin.OperatorCommands;
 import quire.http.admin.OperatorMove;
 import quire.http.admin.PieceSurvey;
 import quire.http.admin.TenantRoutes;
+import quire.http.bills.UsageRoutes;
+import quire.http.client.BillQuery;
 import quire.http.client.ControllerList;
 import quire.http.health.ClusterSurvey;
 import quire.http.health.Diagnosis;
@@ -29,7 +27,6 @@ import quire.http.report.ClusterReport;
 import quire.http.report.DoorReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.UpgradeReport;
-import quire.input.InputException;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 
@@ -47,7 +44,7 @@ final class HttpRoutes {
     private final OperatorCommands orders;
     private final TenantRoutes tenants;
     private final BucketRoutes bucket;
-private final UsageRoutes usage;
+    private final UsageRoutes usage;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
     private final Semaphore reports = new Semaphore(REPORTS_AT_ONCE);
     private final Semaphore surveys = new Semaphore(SURVEYS_AT_ONCE, true);
@@ -58,7 +55,7 @@ private final UsageRoutes usage;
         this.orders = new OperatorCommands(node);
         this.tenants = new TenantRoutes(node, orders);
         this.bucket = new BucketRoutes(node);
-this.usage = new UsageRoutes(node);
+        this.usage = new UsageRoutes(node);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -115,10 +112,11 @@ this.usage = new UsageRoutes(node);
             case "GET /api/tenants" -> slowly(tenants::list);
             case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
             case "GET /api/usage" -> slowly(() -> usage.totals(request));
-case "POST /api/usage/save" -> slowly(usage::save);
-case "GET /api/bills" -> slowly(() -> Response.json(usage.bills(BillQuery.of(request))));
-case "GET /api/node/bills" -> within(reports, () -> Response.json(usage.billsFromArchive(BillQuery.of(request))));
-case "GET /api/node/ledgers" -> within(reports, () -> usage.ledgers(request));
+            case "POST /api/usage/save" -> slowly(usage::save);
+            case "GET /api/bills" -> slowly(() -> Response.json(usage.bills(BillQuery.of(request))));
+            case "GET /api/node/bills" ->
+                within(reports, () -> Response.json(usage.billsFromArchive(BillQuery.of(request))));
+            case "GET /api/node/ledgers" -> within(reports, () -> usage.ledgers(request));
             case "POST /api/tenants" -> slowly(() -> tenants.create(request));
             case "POST /api/tenant/delete" ->
                 slowly(() -> orders.give(request, tenants.delete(request)).join());
@@ -186,8 +184,6 @@ case "GET /api/node/ledgers" -> within(reports, () -> usage.ledgers(request));
         }
         return StopCheck.of(id, survey, survey.current());
     }
-
-    
 
     private static NodeInfo.Duty duty(Request request) {
         try {

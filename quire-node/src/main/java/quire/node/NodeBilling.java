@@ -1,31 +1,29 @@
 package quire.node;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import quire.feature.usage.UsageArchive;
-import quire.feature.usage.UsageHost;
-import quire.kafka.cluster.TopicIds;
-import quire.model.entry.BatchBytes;
-import quire.model.metadata.AdminCommand;
-import quire.model.metadata.Topic;
-
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.feature.usage.UsageArchive;
+import quire.feature.usage.UsageHost;
 import quire.feature.usage.UsageService;
 import quire.feature.usage.UsageStatement;
 import quire.http.Billing;
+import quire.kafka.cluster.TopicIds;
 import quire.kafka.quota.Accounts;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Topic;
 import quire.node.config.NodeConfig;
 import quire.upgrade.OldUsageFiles;
 
@@ -43,7 +41,7 @@ final class NodeBilling implements Billing, UsageHost {
         this.host = host;
         var _ = ask(usage -> {
             usage.meterWith(accounts::takeCounts);
-usage.keepHoursWith(this);
+            usage.keepHoursWith(this);
             return CompletableFuture.completedFuture(null);
         });
         try {
@@ -73,7 +71,9 @@ usage.keepHoursWith(this);
 
     @Override
     public BatchBytes batchOf(byte[] value, long timestamp) {
-        return new BatchBytes(Utils.toArray(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, value)).buffer()));
+        return new BatchBytes(
+                Utils.toArray(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, value))
+                        .buffer()));
     }
 
     @Override

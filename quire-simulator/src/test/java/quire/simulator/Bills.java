@@ -1,22 +1,21 @@
 package quire.simulator;
 
-import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import quire.feature.usage.Balance;
-import quire.feature.usage.UsageHost;
-import quire.model.entry.BatchBytes;
-import quire.model.metadata.Tenants;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import quire.feature.usage.Balance;
 import quire.feature.usage.Charge;
 import quire.feature.usage.Traffic;
+import quire.feature.usage.UsageHost;
 import quire.feature.usage.UsageService;
 import quire.feature.usage.UsageStatement;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.Tenants;
 
 /** Asks a simulated cluster about usage, as the front end and the command line would. */
 public final class Bills {
@@ -24,13 +23,18 @@ public final class Bills {
 
     /** Of all running nodes, by the name on the bill. */
     public static Map<String, Traffic> of(SimulatedCluster cluster) {
-        Tenants tenants = cluster.activeController().broker().cluster().catalog().tenants();
+        Tenants tenants =
+                cluster.activeController().broker().cluster().catalog().tenants();
         return statementOf(cluster).balances().stream()
-                .collect(Collectors.toMap(balance -> balance.payer().billName(tenants), Balance::traffic, Traffic::plus));
+                .collect(Collectors.toMap(
+                        balance -> balance.payer().billName(tenants), Balance::traffic, Traffic::plus));
     }
 
     public static UsageStatement statementOf(SimulatedCluster cluster) {
-        return UsageStatement.of(cluster.nodes().stream().filter(SimulatedNode::isRunning).map(node -> statementOf(cluster, node)).toList());
+        return UsageStatement.of(cluster.nodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .map(node -> statementOf(cluster, node))
+                .toList());
     }
 
     /** A node with that clock, on which nobody creates the archive. */

@@ -1,23 +1,20 @@
 package quire.simulator;
 
-import quire.broker.LedJournal;
-import quire.model.metadata.Topic;
-
 import java.time.Duration;
-import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import quire.feature.usage.Balance;
-import quire.feature.usage.HourlyBills;
-import quire.feature.usage.LedgerHour;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import quire.broker.LedJournal;
+import quire.feature.usage.Balance;
 import quire.feature.usage.Charge;
+import quire.feature.usage.HourlyBills;
+import quire.feature.usage.LedgerHour;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
 import quire.feature.usage.UsageEntry.Carried;
@@ -27,6 +24,7 @@ import quire.model.PieceIds;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Payload;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Topic;
 
 /**
  * Has nodes count requests, carry old totals over and give statements, and checks the bills. Bytes in must be exactly those
@@ -35,8 +33,8 @@ import quire.model.metadata.JournalRow;
  */
 final class UsageWorkload implements Workload {
     private static final int FIRST_HOUR = 500_000;
-private static final int CLOCK_SPEED = 500;
-private static final String COUNTED = "counted";
+    private static final int CLOCK_SPEED = 500;
+    private static final String COUNTED = "counted";
     private static final Payer CARRIED = new Payer("carried", 0);
 
     /** One request, which has a payer of its own so that the bill tells what became of it. */
@@ -78,9 +76,9 @@ private static final String COUNTED = "counted";
     private long mostOffered;
     private long mostCarried;
     private int run;
-private long clockMillis = FIRST_HOUR * LedgerHour.MILLIS;
-private Duration clockSetAt = Duration.ZERO;
-private int clockSpeed = 1;
+    private long clockMillis = FIRST_HOUR * LedgerHour.MILLIS;
+    private Duration clockSetAt = Duration.ZERO;
+    private int clockSpeed = 1;
 
     UsageWorkload(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -92,13 +90,13 @@ private int clockSpeed = 1;
     @Override
     public void start() {
         setClockSpeed(CLOCK_SPEED);
-keepUsing(++run);
+        keepUsing(++run);
     }
 
     @Override
     public void stop() {
         setClockSpeed(1);
-run++;
+        run++;
     }
 
     private void keepUsing(int thisRun) {
@@ -125,7 +123,8 @@ run++;
         var meter = new Meter(process);
         meter.service().meterWith(meter::take);
         // An hour passes in a few seconds, and one node's clock is a year off.
-        long errorMillis = process.node.equals(cluster.node(1)) ? Duration.ofDays(365).toMillis() : 0;
+        long errorMillis =
+                process.node.equals(cluster.node(1)) ? Duration.ofDays(365).toMillis() : 0;
         meter.service().keepHoursWith(Bills.hostWith(() -> fastClockMillis() + errorMillis));
         mostOffered = Math.max(mostOffered, oldTotal);
         var copy = new Carried(
@@ -136,12 +135,12 @@ run++;
 
     private long fastClockMillis() {
         return clockMillis + cluster.elapsed().minus(clockSetAt).toMillis() * clockSpeed;
-}
+    }
 
-private void setClockSpeed(int speed) {
-clockMillis = fastClockMillis();
-clockSetAt = cluster.elapsed();
-clockSpeed = speed;
+    private void setClockSpeed(int speed) {
+        clockMillis = fastClockMillis();
+        clockSetAt = cluster.elapsed();
+        clockSpeed = speed;
     }
 
     private void count(Meter meter) {
@@ -186,7 +185,6 @@ clockSpeed = speed;
             if (node.isRunning()) {
                 parts.add(Bills.statementOf(cluster, node));
                 checkBytesIn(node, parts.getLast());
-
             }
         }
         UsageStatement all = UsageStatement.of(parts);
@@ -197,7 +195,7 @@ clockSpeed = speed;
         }
         Map<Payer, Traffic> billed = new HashMap<>();
         checkHours(all);
-all.balances().forEach(charge -> billed.merge(charge.payer(), charge.traffic(), Traffic::plus));
+        all.balances().forEach(charge -> billed.merge(charge.payer(), charge.traffic(), Traffic::plus));
         checkRequests(billed, keepsPromises(journals));
         if (keepsPromises(journals) && cluster.partitions().stream().allMatch(SimulatedPartition::keepsPromises)) {
             checkStored();
@@ -224,11 +222,16 @@ all.balances().forEach(charge -> billed.merge(charge.payer(), charge.traffic(), 
     /** The journals with a partition's earlier pieces hear of a trim or a deletion a little later. */
     private void checkStored() {
         for (int second = 0; ; second++) {
-            long billed = Bills.statementOf(cluster).balances().stream().mapToLong(Balance::storedBytes).sum();
+            long billed = Bills.statementOf(cluster).balances().stream()
+                    .mapToLong(Balance::storedBytes)
+                    .sum();
             long held = cluster.partitions().stream()
-                    .filter(partition -> partition.exists() && !partition.topic().name().equals(Topic.GROUPS))
-                    .mapToLong(partition -> partition.isServed() && partition.ledBy(partition.leader()) instanceof LedJournal led
-                            ? led.retainedBytes(partition.route().pieceId()) : 0)
+                    .filter(partition ->
+                            partition.exists() && !partition.topic().name().equals(Topic.GROUPS))
+                    .mapToLong(partition ->
+                            partition.isServed() && partition.ledBy(partition.leader()) instanceof LedJournal led
+                                    ? led.retainedBytes(partition.route().pieceId())
+                                    : 0)
                     .sum();
             if (billed == held) {
                 return;
@@ -242,12 +245,19 @@ all.balances().forEach(charge -> billed.merge(charge.payer(), charge.traffic(), 
     private void checkHours(UsageStatement all) {
         int present = LedgerHour.hourOf(fastClockMillis());
         Map<String, Traffic> inHours = new TreeMap<>();
-        for (HourlyBills.Bill bill : new HourlyBills(all, FIRST_HOUR, present + 1, present, payer -> Optional.of(payer.tenant())).bills()) {
-            inHours.put(bill.tenant(), new Traffic(LongStream.of(bill.bytesIn()).sum(), LongStream.of(bill.bytesOut()).sum(), LongStream.of(bill.requests()).sum()));
+        for (HourlyBills.Bill bill :
+                new HourlyBills(all, FIRST_HOUR, present + 1, present, payer -> Optional.of(payer.tenant())).bills()) {
+            inHours.put(
+                    bill.tenant(),
+                    new Traffic(
+                            LongStream.of(bill.bytesIn()).sum(),
+                            LongStream.of(bill.bytesOut()).sum(),
+                            LongStream.of(bill.requests()).sum()));
         }
         inHours.values().removeIf(Traffic.NONE::equals);
         Map<String, Traffic> totals = all.balances().stream()
-                .filter(balance -> !balance.payer().equals(CARRIED) && !balance.traffic().equals(Traffic.NONE))
+                .filter(balance ->
+                        !balance.payer().equals(CARRIED) && !balance.traffic().equals(Traffic.NONE))
                 .collect(Collectors.toMap(balance -> balance.payer().tenant(), Balance::traffic, Traffic::plus));
         if (!inHours.equals(totals)) {
             throw world.violation("the hours so far add up to %s, and the totals are %s", inHours, totals);

@@ -168,10 +168,10 @@ public final class ClusterApi {
     }
 
     public <T> T call(Call<T> call) {
-return call(TIMEOUT, call);
-}
+        return call(TIMEOUT, call);
+    }
 
-public <T> T call(Duration timeout, Call<T> call) {
+    public <T> T call(Duration timeout, Call<T> call) {
         Address node = bestPlaced();
         try {
             return call.on(new ApiClient(node, timeout, bootstrap.access()));

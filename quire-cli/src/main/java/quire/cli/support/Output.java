@@ -18,10 +18,10 @@ public final class Output {
     }
 
     public boolean isJson() {
-return json;
-}
+        return json;
+    }
 
-public void print(Object result, Supplier<?> forPeople) {
+    public void print(Object result, Supplier<?> forPeople) {
         print(result, forPeople, () -> Json.MAPPER.writerWithDefaultPrettyPrinter());
     }
 

@@ -8,8 +8,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-import com.fasterxml.jackson.databind.SequenceWriter;
-import java.lang.reflect.RecordComponent;
 /** Prints flat records of one type as a table, JSON or CSV. The last two are printed as they come, so there may be millions. */
 public final class Rows<R extends Record> {
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -40,11 +38,12 @@ public final class Rows<R extends Record> {
         this.table = new Table(Stream.of(fields)
                 .map(field -> field.replaceAll("[A-Z]", "-$0").toUpperCase(Locale.ROOT))
                 .toArray(String[]::new));
-        unprinted.append(switch (format) {
-            case TABLE -> "";
-            case JSON -> "[";
-            case CSV -> String.join(",", fields);
-        });
+        unprinted.append(
+                switch (format) {
+                    case TABLE -> "";
+                    case JSON -> "[";
+                    case CSV -> String.join(",", fields);
+                });
     }
 
     public void add(R row) {
@@ -53,9 +52,11 @@ public final class Rows<R extends Record> {
         switch (format) {
             case TABLE -> table.row(cells.map(JsonNode::asText).toArray());
             case JSON -> unprinted.append(isEmpty ? "\n" : ",\n").append(values);
-            case CSV -> unprinted.append('\n').append(cells
-                    .map(cell -> cell.isNumber() ? cell.asText() : csvText(cell.asText()))
-                    .collect(Collectors.joining(",")));
+            case CSV ->
+                unprinted
+                        .append('\n')
+                        .append(cells.map(cell -> cell.isNumber() ? cell.asText() : csvText(cell.asText()))
+                                .collect(Collectors.joining(",")));
         }
         isEmpty = false;
         if (unprinted.length() > BUFFER_CHARS) {
@@ -70,11 +71,12 @@ public final class Rows<R extends Record> {
 
     /** JSON that is cut short by a failure stays unfinished, so that no program takes it for the whole. */
     public void finish() {
-        unprinted.append(switch (format) {
-            case TABLE -> table + "\n";
-            case JSON -> "\n]\n";
-            case CSV -> "\n";
-        });
+        unprinted.append(
+                switch (format) {
+                    case TABLE -> table + "\n";
+                    case JSON -> "\n]\n";
+                    case CSV -> "\n";
+                });
         print();
     }
 

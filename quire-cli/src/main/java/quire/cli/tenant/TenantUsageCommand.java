@@ -16,6 +16,8 @@ import picocli.CommandLine.Parameters;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
+import quire.cli.support.Poll;
+import quire.cli.support.Rows;
 import quire.feature.usage.Payer;
 import quire.http.client.TenantClient;
 import quire.http.report.ClusterReport;
@@ -23,8 +25,6 @@ import quire.http.report.Usage;
 import quire.input.InputException;
 import quire.input.Times;
 
-import quire.cli.support.Poll;
-import quire.cli.support.Rows;
 @Command(
         name = "usage",
         description = {
@@ -47,11 +47,18 @@ final class TenantUsageCommand implements Callable<Integer> {
     @Nullable
     String tenant;
 
-    @Option(names = "--from", paramLabel = "TIME", description = "The period's start: a month, a day or a whole hour, such as 2027-01-04T09:00Z. In UTC, unless it has an offset.")
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            description =
+                    "The period's start: a month, a day or a whole hour, such as 2027-01-04T09:00Z. In UTC, unless it has an offset.")
     @Nullable
     String from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "The period's end, which is not in it. Default: the end of this hour.")
+    @Option(
+            names = "--to",
+            paramLabel = "TIME",
+            description = "The period's end, which is not in it. Default: the end of this hour.")
     @Nullable
     String to;
 
@@ -81,7 +88,8 @@ final class TenantUsageCommand implements Callable<Integer> {
         sum.gaps.forEach(System.err::println);
         Collection<Usage> totals = choose();
         if (period == null) {
-            var rows = new Rows<Usage>(format, "tenant", "bytesIn", "bytesOut", "requests", "connections", "storedBytes");
+            var rows =
+                    new Rows<Usage>(format, "tenant", "bytesIn", "bytesOut", "requests", "connections", "storedBytes");
             totals.forEach(rows::add);
             rows.finish();
         } else {
@@ -107,9 +115,12 @@ final class TenantUsageCommand implements Callable<Integer> {
             return null;
         }
         Instant start = Times.wholeHour("--from", from);
-        Instant end = to == null ? Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS) : Times.wholeHour("--to", to);
+        Instant end = to == null
+                ? Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS)
+                : Times.wholeHour("--to", to);
         if (!start.isBefore(end) || Duration.between(start, end).toDays() > MOST_DAYS) {
-            throw new InputException("the period must last from an hour to " + MOST_DAYS + " days, not from " + start + " to " + end);
+            throw new InputException(
+                    "the period must last from an hour to " + MOST_DAYS + " days, not from " + start + " to " + end);
         }
         return new PeriodBills(api, tenant, start, end);
     }

@@ -1,7 +1,5 @@
 package quire.cli.tenant;
 
-import quire.http.report.Usage;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,6 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.http.client.TenantClient;
 import quire.http.report.ClusterReport;
+import quire.http.report.Usage;
 import quire.http.report.UsageReport;
 
 /** One try at adding up the nodes' shares of the bills. */
@@ -25,7 +24,6 @@ final class UsageSum {
     /** Each is a reason why the sum may be wrong. */
     final List<String> gaps = new ArrayList<>();
 
-    
     private final Set<Integer> journals = new HashSet<>();
     private final SortedSet<Integer> unsureJournals = new TreeSet<>();
     private int silentNodes;
@@ -76,7 +74,7 @@ final class UsageSum {
         }
         share.tenants().forEach(usage -> tenants.merge(usage.tenant(), usage, Usage::plus));
         share.former().forEach(usage -> former.merge(usage.tenant(), usage, Usage::plus));
-        
+
         for (int journal : share.journals()) {
             if (!journals.add(journal)) {
                 unsureJournals.add(journal);
@@ -92,6 +90,5 @@ final class UsageSum {
             gaps.add("Journals " + unsureJournals
                     + " are changing leader or have none, so their usage is missing or counted twice.");
         }
-        
     }
 }

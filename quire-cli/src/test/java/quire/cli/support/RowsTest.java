@@ -1,13 +1,15 @@
 package quire.cli.support;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RowsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"-A1", "=1+1", "+x", "@sum", "007", "1e5", "12345678901234567890", "2027-01", "TRUE", "mar1"})
+    @ValueSource(
+            strings = {"-A1", "=1+1", "+x", "@sum", "007", "1e5", "12345678901234567890", "2027-01", "TRUE", "mar1"})
     void aNameThatASpreadsheetWouldEvaluateStaysText(String name) {
         assertThat(Rows.csvText(name)).isEqualTo("'" + name);
     }

@@ -15,7 +15,10 @@ public record Balance(int number, Payer payer, Traffic traffic, long storedBytes
     }
 
     void write(ByteWriter out) {
-        out.int32(number).struct(payer, Payer::write).struct(traffic, Traffic::write).int64(storedBytes);
+        out.int32(number)
+                .struct(payer, Payer::write)
+                .struct(traffic, Traffic::write)
+                .int64(storedBytes);
     }
 
     static Balance read(ByteReader in) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.MalformedException;
-
 import quire.spi.JournalStateMachine.Scope;
+
 /**
  * One journal's totals for each payer, and how they changed in each of its latest hours.
  *
@@ -65,9 +65,9 @@ final class Balances {
             this.payer = payer;
         }
 
-        void addBatch(int sizeBytes) {
-            ever.add(sizeBytes, 0, 0, sizeBytes);
-            open().add(sizeBytes, 0, 0, sizeBytes);
+        void addBatch(int bytesIn, int storedBytes) {
+            ever.add(bytesIn, 0, 0, storedBytes);
+            open().add(bytesIn, 0, 0, storedBytes);
             noteChange();
         }
 
@@ -104,7 +104,9 @@ final class Balances {
 
         private void write(ByteWriter out) {
             Counts lately = Objects.requireNonNullElseGet(inOpenHour, Counts::new);
-            out.struct(toBalance(), Balance::write).struct(lately.traffic(), Traffic::write).int64(lately.stored);
+            out.struct(toBalance(), Balance::write)
+                    .struct(lately.traffic(), Traffic::write)
+                    .int64(lately.stored);
         }
     }
 
@@ -156,18 +158,21 @@ final class Balances {
                 closed.add(ended);
             }
             totalsIn(active).forEach(total -> {
-total.inOpenHour = null;
-total.noteChange();
-});
+                total.inOpenHour = null;
+                total.noteChange();
+            });
             active.clear();
         }
         openHour = hour;
     }
 
     private LedgerHour openRows(Predicate<String> isTenantWanted) {
-        return LedgerHour.of(openHour, totalsIn(active)
-                .filter(total -> !total.open().isZero() && isTenantWanted.test(total.payer.tenant()))
-                .map(total -> new LedgerHour.Row(total.number, total.open().traffic(), total.open().stored)));
+        return LedgerHour.of(
+                openHour,
+                totalsIn(active)
+                        .filter(total -> !total.open().isZero() && isTenantWanted.test(total.payer.tenant()))
+                        .map(total ->
+                                new LedgerHour.Row(total.number, total.open().traffic(), total.open().stored)));
     }
 
     private Stream<Total> totalsIn(BitSet numbers) {
@@ -181,9 +186,15 @@ total.noteChange();
 
     /** The open hour comes last. */
     LedgerExtract extract(int journal, Predicate<String> isTenantWanted) {
-        return new LedgerExtract(journal, firstSerial,
-                byNumber.stream().filter(total -> isTenantWanted.test(total.payer.tenant())).map(Total::toBalance).toList(),
-                Stream.concat(closed.stream(), Stream.of(openRows(isTenantWanted))).toList());
+        return new LedgerExtract(
+                journal,
+                firstSerial,
+                byNumber.stream()
+                        .filter(total -> isTenantWanted.test(total.payer.tenant()))
+                        .map(Total::toBalance)
+                        .toList(),
+                Stream.concat(closed.stream(), Stream.of(openRows(isTenantWanted)))
+                        .toList());
     }
 
     /** The backup's hours go before any that this journal has closed itself. All its parts have the same hours. */
@@ -201,10 +212,18 @@ total.noteChange();
             total.open().add(Traffic.NONE, -old.storedBytes());
         }
         for (int i = 0; i < part.hours().size(); i++) {
-            
-            Stream<LedgerHour.Row> rows = part.hours().get(i).decode().map(row -> new LedgerHour.Row(
-                    Objects.requireNonNull(byOldNumber.get(row.number())).number, row.traffic(), row.storedGrowth()));
-            closed.set(i, LedgerHour.of(closed.get(i).hour(), Stream.concat(closed.get(i).decode(), rows)));
+
+            Stream<LedgerHour.Row> rows = part.hours()
+                    .get(i)
+                    .decode()
+                    .map(row -> new LedgerHour.Row(
+                            Objects.requireNonNull(byOldNumber.get(row.number())).number,
+                            row.traffic(),
+                            row.storedGrowth()));
+            closed.set(
+                    i,
+                    LedgerHour.of(
+                            closed.get(i).hour(), Stream.concat(closed.get(i).decode(), rows)));
         }
         firstUnwrittenSerial = firstSerial;
     }
@@ -212,7 +231,10 @@ total.noteChange();
     void write(ByteWriter out, Scope scope) {
         List<Total> wanted = scope == Scope.WHOLE ? byNumber : totalsIn(changed).toList();
         int from = scope == Scope.WHOLE ? 0 : Math.clamp(firstUnwrittenSerial - firstSerial, 0, closed.size());
-        out.structs(wanted, Total::write).int32(openHour).int64(firstSerial).int64(firstSerial + from)
+        out.structs(wanted, Total::write)
+                .int32(openHour)
+                .int64(firstSerial)
+                .int64(firstSerial + from)
                 .structs(closed.subList(from, closed.size()), LedgerHour::write);
         if (scope == Scope.CHANGED) {
             forgetChanges();
@@ -223,7 +245,8 @@ total.noteChange();
         var _ = in.structs(this::readTotal);
         openHour = in.int32();
         dropHoursBefore(in.int64());
-        closed.subList(Math.clamp(in.int64() - firstSerial, 0, closed.size()), closed.size()).clear();
+        closed.subList(Math.clamp(in.int64() - firstSerial, 0, closed.size()), closed.size())
+                .clear();
         closed.addAll(in.structs(LedgerHour::read));
         forgetChanges();
     }

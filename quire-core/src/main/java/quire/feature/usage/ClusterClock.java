@@ -36,7 +36,9 @@ final class ClusterClock {
 
     /** {@link LedgerHour#UNKNOWN} until enough nodes have answered. */
     int hour() {
-        return offsetMillis.isPresent() ? LedgerHour.hourOf(elapsedMillis() + offsetMillis.getAsLong()) : LedgerHour.UNKNOWN;
+        return offsetMillis.isPresent()
+                ? LedgerHour.hourOf(elapsedMillis() + offsetMillis.getAsLong())
+                : LedgerHour.UNKNOWN;
     }
 
     void tick() {
@@ -49,11 +51,17 @@ final class ClusterClock {
         ownOffsetMillis = own;
         List<Long> offsets = new ArrayList<>(List.of(own));
         var _ = CompletableFuture.allOf(node.cluster().topology().nodes().values().stream()
-                        .filter(other -> other.isRunning() && other.id() != node.config().self().node())
+                        .filter(other -> other.isRunning()
+                                && other.id() != node.config().self().node())
                         .limit(OTHERS_ASKED)
                         .map(other -> node.calls()
-                                .ask(other::id, UsageMessage.AskTime::new, UsageMessage.WallTime.class, PeerCalls.Patience.once(RETRY_MILLIS))
-                                .thenAccept(reply -> reply.ifPresent(time -> offsets.add(time.millis() - elapsedMillis()))))
+                                .ask(
+                                        other::id,
+                                        UsageMessage.AskTime::new,
+                                        UsageMessage.WallTime.class,
+                                        PeerCalls.Patience.once(RETRY_MILLIS))
+                                .thenAccept(
+                                        reply -> reply.ifPresent(time -> offsets.add(time.millis() - elapsedMillis()))))
                         .toArray(CompletableFuture[]::new))
                 .thenRun(() -> {
                     OptionalLong agreed = agreed(offsets);

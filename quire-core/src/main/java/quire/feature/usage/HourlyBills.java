@@ -76,7 +76,12 @@ public final class HourlyBills {
      * @param ownHour by the caller's clock, which counts only if no journal knows the time
      * @param billName empty for a payer that isn't wanted
      */
-    public HourlyBills(UsageStatement ledgers, int firstHour, int endHour, int ownHour, Function<Payer, Optional<String>> billName) {
+    public HourlyBills(
+            UsageStatement ledgers,
+            int firstHour,
+            int endHour,
+            int ownHour,
+            Function<Payer, Optional<String>> billName) {
         this.firstHour = firstHour;
         this.presentHour = ledgers.ledgers().stream()
                 .mapToInt(ledger -> ledger.hours().getLast().hour())
@@ -86,8 +91,11 @@ public final class HourlyBills {
         this.hours = Math.max(0, Math.min(endHour, presentHour + 1) - firstHour);
         this.billName = billName;
         for (LedgerExtract ledger : ledgers.ledgers()) {
-            if (firstKeptSerials.putIfAbsent(ledger.journal(), ledger.firstSerial()) == null || ledger.journal() == LedgerExtract.NO_JOURNAL) {
-                ledger.balances().forEach(balance -> draftOf(balance).ifPresent(draft -> draft.storedAtEnd += balance.storedBytes()));
+            if (firstKeptSerials.putIfAbsent(ledger.journal(), ledger.firstSerial()) == null
+                    || ledger.journal() == LedgerExtract.NO_JOURNAL) {
+                ledger.balances()
+                        .forEach(balance ->
+                                draftOf(balance).ifPresent(draft -> draft.storedAtEnd += balance.storedBytes()));
                 addRows(ledger.balances(), ledger.hours());
             }
         }

@@ -1,12 +1,8 @@
 package quire.feature.usage;
 
-import java.util.function.Predicate;
-import quire.model.PieceIds;
-import quire.model.Ticks;
-import quire.spi.PieceView;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.BillPiece;
@@ -19,39 +15,43 @@ import quire.model.Headroom;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.Outcome;
+import quire.model.PieceIds;
+import quire.model.Ticks;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topic;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
+import quire.spi.PieceView;
 
 /** A leader's work for its journal's {@link UsageLedger}: it names the payers of pieces, keeps its hours, and appends what nodes send. */
 final class JournalUsage implements JournalPart {
     private static final int SEARCH_TICKS = 10 * Ticks.PER_SECOND;
 
-private final NodeContext node;
+    private final NodeContext node;
     private final JournalContext journal;
     private final UsageService service;
-private @Nullable ControlLog led;
-private @Nullable HourKeeper hours;
-private int ticksUntilSearch;
+    private @Nullable ControlLog led;
+    private @Nullable HourKeeper hours;
+    private int ticksUntilSearch;
 
     JournalUsage(NodeContext node, JournalContext journal, UsageService service) {
- this.service = service; this.node = node;
+        this.service = service;
+        this.node = node;
         this.journal = journal;
     }
 
     @Override
     public void onLeadershipStarted(ControlLog log) {
         led = log;
-hours = new HourKeeper(journal.id(), log);
+        hours = new HourKeeper(journal.id(), log);
     }
 
     @Override
     public void onLeadershipEnded() {
         led = null;
-hours = null;
+        hours = null;
     }
 
     /** It goes by the committed state, so batches that follow the first within one commit repeat the entry. */
@@ -66,7 +66,9 @@ hours = null;
     private Payer payerOf(Topic topic) {
         return topic.name().equals(Topic.GROUPS) || topic.name().equals(Topic.USAGE)
                 ? Payer.NOBODY
-                : new Payer(topic.tenant(), node.cluster().catalog().tenants().idOf(topic.tenant()).value());
+                : new Payer(
+                        topic.tenant(),
+                        node.cluster().catalog().tenants().idOf(topic.tenant()).value());
     }
 
     @Override
@@ -83,7 +85,9 @@ hours = null;
 
     /** During a restore, the ledger and the catalog are only partly there. */
     private boolean mayKeepBooks(ControlLog log) {
-        return log.isOpen() && log.headroom() > Headroom.EXHAUSTED && !node.cluster().restoration().isUnderWay();
+        return log.isOpen()
+                && log.headroom() > Headroom.EXHAUSTED
+                && !node.cluster().restoration().isUnderWay();
     }
 
     private boolean isFormer(Payer payer) {
@@ -98,12 +102,14 @@ hours = null;
     private CompletableFuture<?> namePayers(ControlLog log) {
         CompletableFuture<?> last = CompletableFuture.completedFuture(null);
         for (PieceView piece : journal.replica().state().partitions()) {
-            if (piece.retainedBytes() == 0 || (ledger().payerOf(piece.id()) instanceof Payer payer && !isFormer(payer))) {
+            if (piece.retainedBytes() == 0
+                    || (ledger().payerOf(piece.id()) instanceof Payer payer && !isFormer(payer))) {
                 continue;
             }
             if (PieceIds.isArchive(piece.id())) {
                 last = log.appendControl(new BillPiece(piece.id(), Payer.NOBODY));
-            } else if (node.cluster().catalog().topicOfPartition(PieceIds.partitionOf(piece.id())) instanceof Topic topic) {
+            } else if (node.cluster().catalog().topicOfPartition(PieceIds.partitionOf(piece.id()))
+                    instanceof Topic topic) {
                 last = log.appendControl(new BillPiece(piece.id(), payerOf(topic)));
             }
         }
@@ -154,7 +160,8 @@ hours = null;
         if (!log.equals(led) || !log.isOpen()) {
             return CompletableFuture.completedFuture(UsageStatement.EMPTY);
         }
-        return log.confirm().thenApply(leads -> leads
+        return log.confirm()
+                .thenApply(leads -> leads
                         ? new UsageStatement(List.of(ledger().extract(journal.id(), isTenantWanted)))
                         : UsageStatement.EMPTY);
     }

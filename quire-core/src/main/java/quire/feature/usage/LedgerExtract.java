@@ -1,5 +1,7 @@
 package quire.feature.usage;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -8,8 +10,6 @@ import java.util.stream.Gatherers;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 /**
  * Some payers and some hours of one journal's ledger. It never changes, so any thread may work on it. Rows of other payers mean nothing.
  *
@@ -28,17 +28,26 @@ public record LedgerExtract(int journal, long firstSerial, List<Balance> balance
 
     LedgerExtract restrictedTo(List<Balance> some) {
         IntSet numbers = IntOpenHashSet.toSet(some.stream().mapToInt(Balance::number));
-        return new LedgerExtract(journal, firstSerial, some, hours.stream()
-                .map(each -> LedgerHour.of(each.hour(), each.decode().filter(row -> numbers.contains(row.number()))))
-                .toList());
+        return new LedgerExtract(
+                journal,
+                firstSerial,
+                some,
+                hours.stream()
+                        .map(each ->
+                                LedgerHour.of(each.hour(), each.decode().filter(row -> numbers.contains(row.number()))))
+                        .toList());
     }
 
     /** Those that have a row, by their partition of the archive. */
     SortedMap<Integer, List<Balance>> activeBalancesByPartition() {
-        IntSet active = IntOpenHashSet.toSet(hours.stream().flatMap(LedgerHour::decode).mapToInt(LedgerHour.Row::number));
+        IntSet active =
+                IntOpenHashSet.toSet(hours.stream().flatMap(LedgerHour::decode).mapToInt(LedgerHour.Row::number));
         return balances.stream()
                 .filter(balance -> active.contains(balance.number()))
-                .collect(Collectors.groupingBy(balance -> UsageArchive.partitionOf(balance.payer().tenant()), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        balance -> UsageArchive.partitionOf(balance.payer().tenant()),
+                        TreeMap::new,
+                        Collectors.toList()));
     }
 
     /** Each is small enough for an entry or a batch. There are none without payers. */
@@ -50,7 +59,10 @@ public record LedgerExtract(int journal, long firstSerial, List<Balance> balance
     }
 
     int encodedBytes() {
-        return 20 + balances.stream().mapToInt(each -> 12 + each.toCharge().encodedBytes()).sum()
+        return 20
+                + balances.stream()
+                        .mapToInt(each -> 12 + each.toCharge().encodedBytes())
+                        .sum()
                 + hours.stream().mapToInt(each -> 12 + each.rows().length).sum();
     }
 

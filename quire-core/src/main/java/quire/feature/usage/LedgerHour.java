@@ -28,7 +28,8 @@ public record LedgerHour(int hour, byte[] rows) {
         private static final int FIELDS = 5;
 
         void write(ByteBuffer out) {
-            Differences.write(new long[] {number, traffic.bytesIn(), traffic.bytesOut(), traffic.requests(), storedGrowth}, out);
+            Differences.write(
+                    new long[] {number, traffic.bytesIn(), traffic.bytesOut(), traffic.requests(), storedGrowth}, out);
         }
 
         static Row read(Differences.Reader in) {

@@ -39,7 +39,6 @@ public final class UsageArchive {
     /** A node's journals take turns, so it has one small batch under way at most. */
     private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
 
-
     UsageArchive(NodeContext node, UsageHost host) {
         this.node = node;
         this.host = host;
@@ -58,16 +57,18 @@ public final class UsageArchive {
         List<LedgerHour> hours = ledger.hours().subList(0, HOURS_AT_ONCE);
         long endMillis = (hours.stream().mapToInt(LedgerHour::hour).max().orElseThrow() + 1L) * LedgerHour.MILLIS;
         var day = new LedgerExtract(ledger.journal(), ledger.firstSerial(), ledger.balances(), hours);
-        last = beside(day::activeBalancesByPartition).thenCompose(byPartition -> inTurn(
-                byPartition.entrySet(),
-                each -> beside(() -> encode(day.restrictedTo(each.getValue()), endMillis))
-                        .thenCompose(batches -> inTurn(batches, batch -> send(each.getKey(), batch)))));
+        last = beside(day::activeBalancesByPartition)
+                .thenCompose(byPartition -> inTurn(
+                        byPartition.entrySet(),
+                        each -> beside(() -> encode(day.restrictedTo(each.getValue()), endMillis))
+                                .thenCompose(batches -> inTurn(batches, batch -> send(each.getKey(), batch)))));
         return last;
     }
 
     private List<BatchBytes> encode(LedgerExtract extract, long timestamp) {
         return extract.inParts().stream()
-                .map(part -> host.batchOf(new ByteWriter().struct(part, LedgerExtract::write).toArray(), timestamp))
+                .map(part -> host.batchOf(
+                        new ByteWriter().struct(part, LedgerExtract::write).toArray(), timestamp))
                 .toList();
     }
 
@@ -90,15 +91,19 @@ public final class UsageArchive {
 
     private CompletableFuture<Void> send(int partition, BatchBytes batch) {
         return node.calls()
-                .ask(() -> leaderOf(partition), id -> new UsageMessage.ArchiveHours(id, partition, batch),
-                        UsageMessage.HoursArchived.class, new PeerCalls.Patience(PeerCalls.Patience.NEVER, RETRY_TICKS))
+                .ask(
+                        () -> leaderOf(partition),
+                        id -> new UsageMessage.ArchiveHours(id, partition, batch),
+                        UsageMessage.HoursArchived.class,
+                        new PeerCalls.Patience(PeerCalls.Patience.NEVER, RETRY_TICKS))
                 .thenRun(() -> {});
     }
 
     private int leaderOf(int partition) {
         Catalog catalog = node.cluster().catalog();
         if (catalog.topic(Topic.USAGE) instanceof Topic topic && partition < topic.partitionCount()) {
-            return new LeaderCalls(node).leaderOf(catalog.routeOf(topic, partition).journal());
+            return new LeaderCalls(node)
+                    .leaderOf(catalog.routeOf(topic, partition).journal());
         }
         host.createArchive();
         return JournalRow.NOBODY;
@@ -106,12 +111,18 @@ public final class UsageArchive {
 
     /** The batch is copied, since appending stamps it, and a sender on this node may send it again. */
     void receive(Member from, UsageMessage.ArchiveHours request) {
-        if (node.cluster().catalog().topic(Topic.USAGE) instanceof Topic topic && request.partition() < topic.partitionCount()) {
-            var _ = node.partitions().append(topic, request.partition(), new BatchBytes(request.batch().array().clone())).thenAccept(outcome -> {
-                if (outcome == Outcome.OK) {
-                    node.network().reply(from, new UsageMessage.HoursArchived(request.id()));
-                }
-            });
+        if (node.cluster().catalog().topic(Topic.USAGE) instanceof Topic topic
+                && request.partition() < topic.partitionCount()) {
+            var _ = node.partitions()
+                    .append(
+                            topic,
+                            request.partition(),
+                            new BatchBytes(request.batch().array().clone()))
+                    .thenAccept(outcome -> {
+                        if (outcome == Outcome.OK) {
+                            node.network().reply(from, new UsageMessage.HoursArchived(request.id()));
+                        }
+                    });
         }
     }
 }

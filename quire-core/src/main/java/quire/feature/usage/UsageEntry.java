@@ -107,7 +107,11 @@ public sealed interface UsageEntry extends FeaturePayload {
                     in -> new BillPiece(in.int64(), in.struct(Payer::read)))
             .add(81, Report.class, Report::write, Report::read)
             .add(82, Carried.class, Carried::write, Carried::read)
-.add(83, StartHour.class, (m, out) -> out.int32(m.hour()), in -> new StartHour(in.int32()))
-.add(84, DropHours.class, (m, out) -> out.int64(m.beforeSerial()), in -> new DropHours(in.int64()))
-.add(85, Restored.class, (m, out) -> out.int32(m.number()).struct(m.part(), LedgerExtract::write), in -> new Restored(in.int32(), in.struct(LedgerExtract::read)));
+            .add(83, StartHour.class, (m, out) -> out.int32(m.hour()), in -> new StartHour(in.int32()))
+            .add(84, DropHours.class, (m, out) -> out.int64(m.beforeSerial()), in -> new DropHours(in.int64()))
+            .add(
+                    85,
+                    Restored.class,
+                    (m, out) -> out.int32(m.number()).struct(m.part(), LedgerExtract::write),
+                    in -> new Restored(in.int32(), in.struct(LedgerExtract::read)));
 }

@@ -3,6 +3,7 @@ package quire.feature.usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.BillPiece;
@@ -20,7 +21,6 @@ import quire.spi.PieceView;
 import quire.spi.SparseRows;
 import quire.spi.StateMachineType;
 
-import java.util.function.LongUnaryOperator;
 /**
  * One journal's part of every tenant's bill. A total stays when its pieces move on or are deleted, so nothing is handed off. Stored
  * bytes count in the journal where they lie, so a move doesn't change their sum over the journals, whenever each is asked.
@@ -39,7 +39,8 @@ public final class UsageLedger implements JournalStateMachine {
             5,
             UsageEntry.KINDS,
             List.of(Balance.class, LedgerHour.class, ReportId.class),
-            journal -> new UsageLedger(id -> journal.partition(id) instanceof PieceView piece ? piece.retainedBytes() : 0));
+            journal -> new UsageLedger(
+                    id -> journal.partition(id) instanceof PieceView piece ? piece.retainedBytes() : 0));
 
     private static final int NO_PAYER = -1;
 
@@ -49,8 +50,8 @@ public final class UsageLedger implements JournalStateMachine {
 
         long storedBytes;
 
-/** Saves a look-up for all its batches but the first after a checkpoint. */
-long notedAtCheckpoint = -1;
+        /** Saves a look-up for all its batches but the first after a checkpoint. */
+        long notedAtCheckpoint = -1;
 
         BilledPiece(Balances.@Nullable Total payer, long storedBytes) {
             this.payer = payer;
@@ -70,8 +71,8 @@ long notedAtCheckpoint = -1;
     private final CarriedTotals carried = new CarriedTotals();
     private long bytesInRows;
     private int restoredParts;
-private long checkpoints;
-private boolean isUsed;
+    private long checkpoints;
+    private boolean isUsed;
 
     UsageLedger(LongUnaryOperator sizeOfPiece) {
         this.sizeOfPiece = sizeOfPiece;
@@ -79,20 +80,25 @@ private boolean isUsed;
 
     @Override
     public void apply(Entry entry) {
-isUsed |= entry.payload() instanceof UsageEntry;
+        isUsed |= entry.payload() instanceof UsageEntry;
         switch (entry.payload()) {
-            case BillPiece(long pieceId, Payer payer) -> assign(pieceId, payer.equals(Payer.NOBODY) ? null : balances.of(payer));
-            case Report report when report.follows().equals(lastReportOf(report.node())) -> {
+            case BillPiece(long pieceId, Payer payer) ->
+                assign(pieceId, payer.equals(Payer.NOBODY) ? null : balances.of(payer));
+            case Report report
+            when report.follows().equals(lastReportOf(report.node())) -> {
                 lastReports.put(report.node(), report.id());
                 report.charges().forEach(charge -> balances.of(charge.payer()).add(charge.traffic(), 0));
             }
-            case Carried copy -> carried.merge(copy, charge -> balances.of(charge.payer()).addEarlier(charge.traffic()));
+            case Carried copy ->
+                carried.merge(copy, charge -> balances.of(charge.payer()).addEarlier(charge.traffic()));
             case UsageEntry.StartHour(int hour) -> balances.startHour(hour);
             case UsageEntry.DropHours(long beforeSerial) -> balances.dropHoursBefore(beforeSerial);
-            case UsageEntry.Restored(int number, LedgerExtract part) when number == restoredParts ->
-                balances.restore(part, restoredParts++ == 0);
-            case Payload.SwapInCopies swap -> swap.copies().forEach(copy ->
-                    billLike(swap.pieceId(), PieceIds.of(PieceIds.partitionOf(swap.pieceId()), copy.number())));
+            case UsageEntry.Restored(int number, LedgerExtract part)
+            when number == restoredParts -> balances.restore(part, restoredParts++ == 0);
+            case Payload.SwapInCopies swap ->
+                swap.copies()
+                        .forEach(copy -> billLike(
+                                swap.pieceId(), PieceIds.of(PieceIds.partitionOf(swap.pieceId()), copy.number())));
             default -> {}
         }
     }
@@ -111,12 +117,12 @@ isUsed |= entry.payload() instanceof UsageEntry;
         if (pieces.get(pieceId) instanceof BilledPiece piece) {
             piece.storedBytes += sizeBytes;
             bytesInRows += sizeBytes;
-if (piece.notedAtCheckpoint != checkpoints) {
-piece.notedAtCheckpoint = checkpoints;
-pieces.noteChange(pieceId);
-}
+            if (piece.notedAtCheckpoint != checkpoints) {
+                piece.notedAtCheckpoint = checkpoints;
+                pieces.noteChange(pieceId);
+            }
             if (piece.payer != null) {
-                piece.payer.addBatch(sizeBytes);
+                piece.payer.addBatch(header.isMarker() ? 0 : sizeBytes, sizeBytes);
             }
         } else if (PieceIds.isAnnex(pieceId)) {
             assign(pieceId, null);
@@ -135,7 +141,7 @@ pieces.noteChange(pieceId);
 
     private void assign(long pieceId, Balances.@Nullable Total payer) {
         isUsed = true;
-resize(pieceId, 0);
+        resize(pieceId, 0);
         pieces.put(pieceId, new BilledPiece(payer, 0));
         resize(pieceId, sizeOfPiece.applyAsLong(pieceId));
     }
@@ -179,9 +185,11 @@ resize(pieceId, 0);
         return balances.extract(journal, isTenantWanted);
     }
 
+    @Override
     public List<FeaturePayload> entriesForBackup() {
         List<FeaturePayload> entries = new ArrayList<>();
-        extract(LedgerExtract.NO_JOURNAL, _ -> true).inParts()
+        extract(LedgerExtract.NO_JOURNAL, _ -> true)
+                .inParts()
                 .forEach(part -> entries.add(new UsageEntry.Restored(entries.size(), part)));
         return entries;
     }
@@ -190,7 +198,7 @@ resize(pieceId, 0);
     public void write(ByteWriter out, Scope scope) {
         balances.write(out, scope);
         pieces.write(out, scope);
-checkpoints += scope == Scope.CHANGED ? 1 : 0;
+        checkpoints += scope == Scope.CHANGED ? 1 : 0;
         lastReports.write(out, scope);
         carried.write(out, scope);
         out.int32(restoredParts).int64(bytesInRows);
@@ -199,7 +207,7 @@ checkpoints += scope == Scope.CHANGED ? 1 : 0;
     @Override
     public void read(ByteReader in) {
         isUsed = true;
-balances.read(in);
+        balances.read(in);
         pieces.read(in);
         lastReports.read(in);
         carried.read(in);
@@ -208,11 +216,11 @@ balances.read(in);
     }
 
     @Override
-public boolean isUnused() {
-return !isUsed;
-}
+    public boolean isUnused() {
+        return !isUsed;
+    }
 
-private BilledPiece readPiece(ByteReader in) {
+    private BilledPiece readPiece(ByteReader in) {
         int number = in.int32();
         return new BilledPiece(number == NO_PAYER ? null : balances.numbered(number), in.int64());
     }

@@ -1,12 +1,11 @@
 package quire.feature.usage;
 
-import quire.model.entry.BatchBytes;
-
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageEntry.Report;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
+import quire.model.entry.BatchBytes;
 import quire.spi.MessageFamily;
 
 /** A node sends usage to the leader of the journal that is to hold it, again and again until that answers. It also asks others the time. */
@@ -55,8 +54,16 @@ public sealed interface UsageMessage extends Message {
                     (m, out) -> out.int32(m.journal()).int64(m.id()).struct(m.carried(), Carried::write),
                     in -> new SaveCarried(in.int32(), in.int64(), in.struct(Carried::read)))
             .add(131, CarriedSaved.class, (m, out) -> out.int64(m.id()), in -> new CarriedSaved(in.int64()))
-.add(132, AskTime.class, (m, out) -> out.int64(m.id()), in -> new AskTime(in.int64()))
-.add(133, WallTime.class, (m, out) -> out.int64(m.id()).int64(m.millis()), in -> new WallTime(in.int64(), in.int64()))
-.add(134, ArchiveHours.class, (m, out) -> m.batch().write(out.int64(m.id()).int32(m.partition())), in -> new ArchiveHours(in.int64(), in.int32(), BatchBytes.read(in)))
-.add(135, HoursArchived.class, (m, out) -> out.int64(m.id()), in -> new HoursArchived(in.int64()));
+            .add(132, AskTime.class, (m, out) -> out.int64(m.id()), in -> new AskTime(in.int64()))
+            .add(
+                    133,
+                    WallTime.class,
+                    (m, out) -> out.int64(m.id()).int64(m.millis()),
+                    in -> new WallTime(in.int64(), in.int64()))
+            .add(
+                    134,
+                    ArchiveHours.class,
+                    (m, out) -> m.batch().write(out.int64(m.id()).int32(m.partition())),
+                    in -> new ArchiveHours(in.int64(), in.int32(), BatchBytes.read(in)))
+            .add(135, HoursArchived.class, (m, out) -> out.int64(m.id()), in -> new HoursArchived(in.int64()));
 }

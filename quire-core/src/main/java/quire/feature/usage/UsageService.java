@@ -1,14 +1,13 @@
 package quire.feature.usage;
 
-import java.util.function.Predicate;
-import quire.spi.Inbox;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.model.Ticks;
+import quire.spi.Inbox;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
@@ -21,13 +20,13 @@ public final class UsageService implements NodeService {
 
     private record Hourly(UsageHost host, ClusterClock clock, UsageArchive archive) {}
 
-private final NodeContext node;
+    private final NodeContext node;
     private final LeaderCalls leaders;
     private final ReportSender sender;
     private Supplier<List<Charge>> meter = List::of;
     private @Nullable CarryOver carryOver;
     private @Nullable Hourly hourly;
-private long tick;
+    private long tick;
 
     UsageService(NodeContext node) {
         this.node = node;
@@ -93,7 +92,8 @@ private long tick;
         if (!hasJournals()) {
             var own = new Balances();
             sender.unsent().forEach(charge -> own.of(charge.payer()).add(charge.traffic(), 0));
-            return CompletableFuture.completedFuture(new UsageStatement(List.of(own.extract(LedgerExtract.NO_JOURNAL, isTenantWanted))));
+            return CompletableFuture.completedFuture(
+                    new UsageStatement(List.of(own.extract(LedgerExtract.NO_JOURNAL, isTenantWanted))));
         }
         List<CompletableFuture<UsageStatement>> parts = node.parts(JournalUsage.class).stream()
                 .map(journal -> journal.statement(isTenantWanted))
@@ -118,9 +118,9 @@ private long tick;
             sender.add(meter.get());
         }
         sender.tick();
-if (hourly != null) {
-hourly.clock.tick();
-}
+        if (hourly != null) {
+            hourly.clock.tick();
+        }
         if (carryOver != null) {
             carryOver.tick();
         }

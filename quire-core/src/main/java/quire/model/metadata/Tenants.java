@@ -77,7 +77,7 @@ public final class Tenants {
     /** The tenant's own limit, else the operator's default, else the built-in one if the tenant has ever had a login. */
     public long limit(String name, Quota quota) {
         if (name.equals(Topic.GROUPS) || name.equals(Tenant.OPERATOR)) {
- return Quota.UNLIMITED;
+            return Quota.UNLIMITED;
         }
         Tenant tenant = byName.get(name);
         Tenant defaults = byName.get(Tenant.DEFAULTS);

@@ -1,19 +1,17 @@
 package quire.feature.usage;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import quire.model.entry.FeaturePayload;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +22,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
+import quire.model.entry.FeaturePayload;
 import quire.model.entry.Payload;
 import quire.spi.JournalStateMachine.Scope;
 
@@ -47,7 +46,8 @@ class UsageLedgerTest {
     }
 
     private List<HourlyBills.Bill> hours(int first, int end, List<LedgerExtract> archive) {
-        var bills = new HourlyBills(new UsageStatement(List.of(everything())), first, end, 0, payer -> Optional.of(payer.tenant()));
+        var bills = new HourlyBills(
+                new UsageStatement(List.of(everything())), first, end, 0, payer -> Optional.of(payer.tenant()));
         archive.forEach(bills::addArchived);
         return bills.bills();
     }
@@ -57,11 +57,11 @@ class UsageLedgerTest {
     }
 
     private void write(long pieceId, int bytes) {
-sizes.merge(pieceId, (long) bytes, Long::sum);
+        sizes.merge(pieceId, (long) bytes, Long::sum);
         ledger.applyBatch(
-                new Entry(0, 1, 0, new Payload.Batch(pieceId, new BatchBytes(new byte[0]))),
+                new Entry(0, 1, 0, new Payload.Batch(pieceId, new BatchBytes(new byte[BatchBytes.HEADER_BYTES]))),
                 pieceId,
-                new BatchBytes(new byte[0]),
+                new BatchBytes(new byte[BatchBytes.HEADER_BYTES]),
                 bytes);
     }
 
@@ -159,7 +159,8 @@ sizes.merge(pieceId, (long) bytes, Long::sum);
             }
             LedgerExtract all = everything();
             if (all.hours().size() > 24) {
-                archive.add(new LedgerExtract(0, all.firstSerial(), all.balances(), all.hours().subList(0, 24)));
+                archive.add(new LedgerExtract(
+                        0, all.firstSerial(), all.balances(), all.hours().subList(0, 24)));
                 if (random.nextInt(3) == 0) {
                     apply(new UsageEntry.DropHours(all.firstSerial() + 24));
                 }
@@ -208,7 +209,8 @@ sizes.merge(pieceId, (long) bytes, Long::sum);
         }
 
         assertThat(everything().hours()).hasSize(Balances.MOST_HOURS_KEPT + 1);
-        assertThat(LongStream.of(hours(1, 2001, List.of()).getFirst().bytesIn()).sum()).isEqualTo(2000);
+        assertThat(LongStream.of(hours(1, 2001, List.of()).getFirst().bytesIn()).sum())
+                .isEqualTo(2000);
     }
 
     @Test

@@ -1,29 +1,21 @@
 package quire.kafka.quota;
 
-import java.util.stream.Collectors;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
-import quire.kafka.cluster.PartitionLocator;
 import quire.model.metadata.Quota;
-import quire.model.metadata.Route;
 import quire.model.metadata.Tenants;
-import quire.model.metadata.Topic;
 
 /** The accounts of the tenants that have used this run of the node. Any thread may call it. */
 public final class Accounts {
@@ -119,7 +111,8 @@ public final class Accounts {
     public Map<String, Integer> connections() {
         return byTenant.entrySet().stream()
                 .filter(each -> !each.getValue().isFormer())
-                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().connections()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> each.getValue().connections()));
     }
 
     public int connections(String tenant) {

@@ -25,7 +25,8 @@ public record NodeSurvey(NodeView self, Duration patience) {
         try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
             self.broker().cluster().topology().nodes().values().stream()
                     .filter(NodeInfo::isRunning)
-                    .forEach(node -> askers.execute(() -> ask(node, ownAnswer, question).ifPresent(answer -> answers.put(node.id(), answer))));
+                    .forEach(node -> askers.execute(
+                            () -> ask(node, ownAnswer, question).ifPresent(answer -> answers.put(node.id(), answer))));
         }
         return answers;
     }
@@ -40,6 +41,11 @@ public record NodeSurvey(NodeView self, Duration patience) {
     }
 
     public ApiClient clientOf(NodeInfo node) {
-        return new ApiClient(self.broker().cluster().clusterId(), node.id(), node.address(), patience, HttpAccess.ofNode(self.tls()));
+        return new ApiClient(
+                self.broker().cluster().clusterId(),
+                node.id(),
+                node.address(),
+                patience,
+                HttpAccess.ofNode(self.tls()));
     }
 }

@@ -2,7 +2,6 @@ package quire.http.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,8 +17,6 @@ import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.http.ApiException;
 import quire.http.NodeView;
-import quire.http.client.ApiClient;
-import quire.http.client.HttpAccess;
 import quire.http.report.PiecesReport;
 import quire.http.report.PiecesReport.Partition;
 import quire.http.report.PiecesReport.Piece;

@@ -1,34 +1,22 @@
 package quire.http.admin;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import quire.feature.usage.Payer;
-import quire.feature.usage.UsageStatement;
 import quire.http.ApiException;
 import quire.http.NodeView;
 import quire.http.Request;
 import quire.http.Response;
 import quire.http.report.TenantReport;
-import quire.http.report.UsageReport;
 import quire.input.Unit;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.ClusterState;
 import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
-import quire.model.metadata.Route;
-import quire.model.metadata.Routing;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
@@ -51,8 +39,6 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
     public Response describe(Request request) {
         return Response.json(TenantReport.of(request.text("name"), node.syncedCatalog()));
     }
-
-    
 
     /** Answers with why each tenant wasn't created, or an empty string if it was. */
     public Response create(Request request) {

@@ -34,14 +34,21 @@ record ArchivePartition(Topic topic, Route route) {
     /** Gives all that may have hours from that time on. It blocks, and returns why some are missing, if they may be. */
     Optional<String> read(Broker broker, Instant from, Consumer<LedgerExtract> each) {
         try {
-            if (broker.led(route.journal()) instanceof LedJournal journal && journal.confirm().join() && journal.serves(route)) {
+            if (broker.led(route.journal()) instanceof LedJournal journal
+                    && journal.confirm().join()
+                    && journal.serves(route)) {
                 readFrom(journal, from, each);
                 Instant keptSince = Instant.now().minusMillis(topic.retentionMillis());
-                return topic.retentionMillis() >= 0 && from.isBefore(keptSince) && journal.startOffset(route.pieceId()) > 0
-                        ? Optional.of("Hours before " + keptSince.truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS) + " are no longer kept.")
+                return topic.retentionMillis() >= 0
+                                && from.isBefore(keptSince)
+                                && journal.startOffset(route.pieceId()) > 0
+                        ? Optional.of("Hours before "
+                                + keptSince.truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS)
+                                + " are no longer kept.")
                         : Optional.empty();
             }
-            return Optional.of("A partition of " + Topic.USAGE + " is moving or has no leader, so older hours are missing.");
+            return Optional.of(
+                    "A partition of " + Topic.USAGE + " is moving or has no leader, so older hours are missing.");
         } catch (CompletionException | MalformedException | KafkaException e) {
             return Optional.of("Older hours are missing, since " + Topic.USAGE + " can't be read: " + e.getMessage());
         }
@@ -54,12 +61,15 @@ record ArchivePartition(Topic topic, Route route) {
                 .map(BatchInfo::baseOffset)
                 .orElse(end);
         while (offset < end) {
-            List<CommittedBatch> batches = journal.read(topic, route, offset, READ_BYTES).join();
+            List<CommittedBatch> batches =
+                    journal.read(topic, route, offset, READ_BYTES).join();
             if (batches.isEmpty()) {
                 throw new MalformedException("offset " + offset + " has just been deleted");
             }
             for (CommittedBatch batch : batches) {
-                for (var message : MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes().array())).records()) {
+                for (var message : MemoryRecords.readableRecords(
+                                ByteBuffer.wrap(batch.bytes().array()))
+                        .records()) {
                     each.accept(UsageArchive.decode(message.hasValue() ? message.value() : ByteBuffer.allocate(0)));
                 }
                 offset = batch.endOffset();

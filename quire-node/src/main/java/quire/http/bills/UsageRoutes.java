@@ -18,6 +18,8 @@ import quire.feature.usage.LedgerHour;
 import quire.feature.usage.Payer;
 import quire.feature.usage.UsageStatement;
 import quire.http.NodeView;
+import quire.http.Request;
+import quire.http.Response;
 import quire.http.admin.NodeSurvey;
 import quire.http.client.BillQuery;
 import quire.http.client.TenantClient;
@@ -29,8 +31,6 @@ import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
-import quire.http.Request;
-import quire.http.Response;
 /** Calls block. */
 public final class UsageRoutes {
     private static final Duration PATIENCE_FOR_LEDGERS = Duration.ofSeconds(6);
@@ -55,11 +55,14 @@ public final class UsageRoutes {
         // Bills can't be worked out again, so they are given without a controller too.
         boolean stale = !node.broker().sync().join();
         SortedMap<String, Usage> bills = new TreeMap<>();
-        (tenant == null ? node.accounts().connections() : Map.of(tenant, node.accounts().connections(tenant)))
+        (tenant == null
+                        ? node.accounts().connections()
+                        : Map.of(tenant, node.accounts().connections(tenant)))
                 .forEach((name, count) -> bills.put(name, Usage.ofConnections(name, count)));
         UsageStatement statement = node.billing().statement(name -> tenant == null || tenant.equals(name));
         for (Balance balance : statement.balances()) {
-            String name = balance.payer().billName(node.broker().cluster().catalog().tenants());
+            String name =
+                    balance.payer().billName(node.broker().cluster().catalog().tenants());
             bills.merge(name, Usage.of(name, balance), Usage::plus);
         }
         Predicate<Usage> isPresent = usage -> usage.tenant().equals(Payer.tenantOf(usage.tenant()));
@@ -72,7 +75,10 @@ public final class UsageRoutes {
     }
 
     public Response ledgers(Request request) {
-        return new Response(Response.OK, "application/octet-stream", node.billing().statement(BillQuery.of(request)::wants).encode());
+        return new Response(
+                Response.OK,
+                "application/octet-stream",
+                node.billing().statement(BillQuery.of(request)::wants).encode());
     }
 
     /** The work is done where the archive's partition is led, since that is far more to read than the answer. */
@@ -83,7 +89,8 @@ public final class UsageRoutes {
                 && topology.node(topology.journal(archive.route().journal()).leader()) instanceof NodeInfo leader
                 && leader.id() != node.broker().nodeId()) {
             try {
-                return new TenantClient(new NodeSurvey(node, PATIENCE_FOR_ARCHIVE).clientOf(leader)).billsFromArchive(query);
+                return new TenantClient(new NodeSurvey(node, PATIENCE_FOR_ARCHIVE).clientOf(leader))
+                        .billsFromArchive(query);
             } catch (IOException _) {
                 // Then this node gives what it can, and says that the archive is missing.
             }
@@ -120,7 +127,9 @@ public final class UsageRoutes {
                 LedgerHour.hourOf(query.from().toEpochMilli()),
                 LedgerHour.hourOf(query.to().toEpochMilli()),
                 LedgerHour.hourOf(System.currentTimeMillis()),
-                payer -> query.wants(payer.tenant()) ? Optional.of(payer.billName(catalog.tenants())) : Optional.empty());
+                payer -> query.wants(payer.tenant())
+                        ? Optional.of(payer.billName(catalog.tenants()))
+                        : Optional.empty());
         if (bills.needsArchive()) {
             if (ArchivePartition.of(catalog, query.part()) instanceof ArchivePartition archive) {
                 archive.read(node.broker(), query.from(), bills::addArchived).ifPresent(gaps::add);

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageArchive;
+import quire.http.Request;
 import quire.input.InputException;
 import quire.input.Times;
 
-import quire.http.Request;
 /**
  * Whose hours are wanted, and which.
  *

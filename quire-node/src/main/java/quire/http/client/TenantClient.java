@@ -1,15 +1,14 @@
 package quire.http.client;
 
-import quire.feature.usage.UsageStatement;
-import quire.http.report.HourlyReport;
-
 import static quire.http.client.ApiClient.escape;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quire.feature.usage.UsageStatement;
 import quire.http.Json;
+import quire.http.report.HourlyReport;
 import quire.http.report.TenantReport;
 import quire.http.report.UsageReport;
 import quire.security.Verifier;

@@ -10,5 +10,4 @@ import java.util.List;
  * @param journals whose traffic this is. The sum over all nodes is right if it has each journal exactly once.
  * @param stale whether no controller answered it, so that it may not know whose a name is now
  */
-public record UsageReport(
-        int node, List<Usage> tenants, List<Usage> former, List<Integer> journals,  boolean stale) {}
+public record UsageReport(int node, List<Usage> tenants, List<Usage> former, List<Integer> journals, boolean stale) {}

@@ -1,26 +1,24 @@
 package quire.simulator.scenarios;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import quire.feature.usage.Balance;
-import quire.feature.usage.HourlyBills;
-import quire.feature.usage.LedgerHour;
-import quire.simulator.MoveWatch;
-
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.usage.Balance;
 import quire.feature.usage.Charge;
+import quire.feature.usage.HourlyBills;
+import quire.feature.usage.LedgerHour;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
 import quire.feature.usage.UsageEntry.Carried;
@@ -33,6 +31,7 @@ import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
 import quire.simulator.Attempt;
 import quire.simulator.Bills;
+import quire.simulator.MoveWatch;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -137,7 +136,9 @@ class BillingTest {
     }
 
     private long billedAsStored() {
-        return Bills.statementOf(cluster).balances().stream().mapToLong(Balance::storedBytes).sum();
+        return Bills.statementOf(cluster).balances().stream()
+                .mapToLong(Balance::storedBytes)
+                .sum();
     }
 
     @ParameterizedTest
@@ -147,10 +148,13 @@ class BillingTest {
         var hour = new AtomicInteger(first);
         SimulatedNode wrong = orders.leader();
         Runnable giveClocks = () -> {
-            cluster.nodes().forEach(node -> cluster.await(Bills.ask(node, usage -> {
-                usage.keepHoursWith(Bills.hostWith(() -> (hour.get() + (node.equals(wrong) ? errorHours : 0)) * LedgerHour.MILLIS + cluster.elapsed().toMillis()));
-                return CompletableFuture.completedFuture(true);
-            })));
+            cluster.nodes()
+                    .forEach(node -> cluster.await(Bills.ask(node, usage -> {
+                        usage.keepHoursWith(Bills.hostWith(
+                                () -> (hour.get() + (node.equals(wrong) ? errorHours : 0)) * LedgerHour.MILLIS
+                                        + cluster.elapsed().toMillis()));
+                        return CompletableFuture.completedFuture(true);
+                    })));
             cluster.runFor(ofSeconds(3));
         };
         orders.fill(1);
@@ -167,7 +171,13 @@ class BillingTest {
         giveClocks.run();
         orders.fill(4);
 
-        assertThat(new HourlyBills(Bills.statementOf(cluster), first - 1, first + 9, 0, payer -> Optional.of(payer.tenant())).bills())
+        assertThat(new HourlyBills(
+                                Bills.statementOf(cluster),
+                                first - 1,
+                                first + 9,
+                                0,
+                                payer -> Optional.of(payer.tenant()))
+                        .bills())
                 .singleElement()
                 .satisfies(bill -> {
                     assertThat(bill.bytesIn()).containsExactly(0, one, three - one, 0, storedBytes() - three);

@@ -1,15 +1,8 @@
 package quire.system.clients;
 
-import quire.system.ShiftedClocks;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,8 +18,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import quire.system.Await;
-import quire.system.Placement;
 import quire.system.Processes;
+import quire.system.ShiftedClocks;
 import quire.system.TestCluster;
 
 /** The nodes run under libfaketime, which shifts each one's wall clock by what a file says. */
@@ -36,20 +29,17 @@ class WrongClockTest {
     private static final String GROUP = "acme.billing";
     private static final int PARTITIONS = 6;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    
 
     @RegisterExtension
     final TestCluster cluster = TestCluster.ofNodes(3).set("journals", 4);
 
-private final ShiftedClocks clocks = new ShiftedClocks(cluster);
+    private final ShiftedClocks clocks = new ShiftedClocks(cluster);
 
     private final List<KafkaConsumer<String, String>> members = new ArrayList<>();
 
     @BeforeAll
     static void needsLibfaketime() {
-        assumeTrue(
-                ShiftedClocks.areAvailable(),
-                "libfaketime is missing; bin/install-checkers installs it");
+        assumeTrue(ShiftedClocks.areAvailable(), "libfaketime is missing; bin/install-checkers installs it");
     }
 
     @AfterEach
@@ -93,11 +83,10 @@ private final ShiftedClocks clocks = new ShiftedClocks(cluster);
         Await.sleep(ShiftedClocks.CLOCK_CACHE.multipliedBy(2));
 
         // A setting that libfaketime ignored would let the test pass with the right time.
-        List<String> date =
-                Stream.concat(clocks.wrapper(node).stream(), Stream.of("date", "+%s")).toList();
+        List<String> date = Stream.concat(clocks.wrapper(node).stream(), Stream.of("date", "+%s"))
+                .toList();
         var shown = Instant.ofEpochSecond(
                 Long.parseLong(Processes.run("", date).checked().strip()));
         assertThat(Duration.between(Instant.now(), shown)).isCloseTo(ahead, Duration.ofMinutes(10));
     }
-
 }

@@ -1,5 +1,7 @@
 package quire.system.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,10 +20,11 @@ import quire.system.Await;
 import quire.system.Processes;
 import quire.system.ShiftedClocks;
 import quire.system.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
 
 @Tag("cores:2")
-@EnabledIf(value = "quire.system.ShiftedClocks#areAvailable", disabledReason = "bin/install-checkers installs libfaketime")
+@EnabledIf(
+        value = "quire.system.ShiftedClocks#areAvailable",
+        disabledReason = "bin/install-checkers installs libfaketime")
 class HourlyBillsTest {
     private static final int HOURS = 27;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -37,18 +40,22 @@ class HourlyBillsTest {
         cluster.quire("tenant", "create", "shop").checked();
         cluster.createTopic("shop.orders", 1);
         List<Long> written = new ArrayList<>();
-        try (var producer = new KafkaProducer<>(cluster.clientSettings(), new ByteArraySerializer(), new ByteArraySerializer())) {
+        try (var producer =
+                new KafkaProducer<>(cluster.clientSettings(), new ByteArraySerializer(), new ByteArraySerializer())) {
             producer.send(new ProducerRecord<>("shop.orders", new byte[1000])).get();
             for (int hour = 0; hour < HOURS; hour++) {
                 goTo(hour);
-                producer.send(new ProducerRecord<>("shop.orders", new byte[1000 + hour])).get();
+                producer.send(new ProducerRecord<>("shop.orders", new byte[1000 + hour]))
+                        .get();
                 written.add(1070L + hour);
             }
         }
-        Await.until("the archive exists", PATIENCE, () -> cluster.admin().listTopics().names().get().contains(Topic.USAGE));
+        Await.until(
+                "the archive exists",
+                PATIENCE,
+                () -> cluster.admin().listTopics().names().get().contains(Topic.USAGE));
         goTo(HOURS);
         cluster.quire("tenant", "delete", "shop", "--with-topics").checked();
-        
 
         List<String> expected = new ArrayList<>(List.of("tenant,hour,bytesIn,bytesOut,requests,storedBytes"));
         long stored = 1070;
@@ -56,12 +63,19 @@ class HourlyBillsTest {
             stored += written.get(hour);
             expected.add("shop,%s,%d,0,0,%d".formatted(at(hour), written.get(hour), stored));
         }
-        assertThat(usage("--from=" + first, "--to=" + at(HOURS), "--csv").checked().lines()).isEqualTo(expected);
-        assertThat(usage("shop", "--from=" + at(20), "--to=" + at(22), "--csv").checked().lines().skip(1)).isEqualTo(expected.subList(21, 23));
-        assertThat(usage("--from=" + at(-1000), "--to=" + at(1000), "shop", "--sum", "--json").checked()).contains("\"bytesIn\":" + stored + ",");
+        assertThat(usage("--from=" + first, "--to=" + at(HOURS), "--csv")
+                        .checked()
+                        .lines())
+                .isEqualTo(expected);
+        assertThat(usage("shop", "--from=" + at(20), "--to=" + at(22), "--csv")
+                        .checked()
+                        .lines()
+                        .skip(1))
+                .isEqualTo(expected.subList(21, 23));
+        assertThat(usage("--from=" + at(-1000), "--to=" + at(1000), "shop", "--sum", "--json")
+                        .checked())
+                .contains("\"bytesIn\":" + stored + ",");
         assertThat(usage("--csv").checked()).contains("shop," + stored + ",");
-
-        
     }
 
     private Instant at(int hour) {
@@ -71,11 +85,17 @@ class HourlyBillsTest {
     private void goTo(int hour) {
         Duration shift = Duration.between(Instant.now(), at(hour).plusSeconds(60));
         cluster.nodes().forEach(node -> clocks.writeShift(node.id(), shift));
-        Await.until("the journal has begun hour " + hour, PATIENCE, () -> cluster.node(1)
-                .get("/api/bills?tenant=shop&from=" + at(hour) + "&to=" + at(hour + 1)).body().contains("storedBytes"));
+        Await.until(
+                "the journal has begun hour " + hour,
+                PATIENCE,
+                () -> cluster.node(1)
+                        .get("/api/bills?tenant=shop&from=" + at(hour) + "&to=" + at(hour + 1))
+                        .body()
+                        .contains("storedBytes"));
     }
 
     private Processes.Result usage(String... arguments) {
-        return cluster.quire(Stream.concat(Stream.of("tenant", "usage"), Stream.of(arguments)).toArray(String[]::new));
+        return cluster.quire(Stream.concat(Stream.of("tenant", "usage"), Stream.of(arguments))
+                .toArray(String[]::new));
     }
 }
