@@ -83,6 +83,12 @@ final class Balances {
             noteChange();
         }
 
+        /** Its restored pieces will count as growth, though they were stored before. */
+        void restore(Balance old) {
+            addEarlier(old.traffic());
+            open().add(Traffic.NONE, -old.storedBytes());
+        }
+
         private Counts open() {
             if (inOpenHour == null) {
                 inOpenHour = new Counts();
@@ -197,35 +203,11 @@ final class Balances {
                         .toList());
     }
 
-    /** The backup's hours go before any that this journal has closed itself. All its parts have the same hours. */
-    void restore(LedgerExtract part, boolean isFirst) {
-        if (isFirst) {
-            firstSerial = part.firstSerial();
-            closed.addAll(0, part.restrictedTo(List.of()).hours());
-        }
-        Map<Integer, Total> byOldNumber = new HashMap<>();
-        for (Balance old : part.balances()) {
-            Total total = of(old.payer());
-            byOldNumber.put(old.number(), total);
-            total.addEarlier(old.traffic());
-            // Its restored pieces count as growth, though they were stored before.
-            total.open().add(Traffic.NONE, -old.storedBytes());
-        }
-        for (int i = 0; i < part.hours().size(); i++) {
-
-            Stream<LedgerHour.Row> rows = part.hours()
-                    .get(i)
-                    .decode()
-                    .map(row -> new LedgerHour.Row(
-                            Objects.requireNonNull(byOldNumber.get(row.number())).number,
-                            row.traffic(),
-                            row.storedGrowth()));
-            closed.set(
-                    i,
-                    LedgerHour.of(
-                            closed.get(i).hour(), Stream.concat(closed.get(i).decode(), rows)));
-        }
+    /** A backup's hours go before any that this journal has closed itself. */
+    void restoreHour(long firstSerialOfBackup, int index, LedgerHour hour) {
+        firstSerial = firstSerialOfBackup;
         firstUnwrittenSerial = firstSerial;
+        closed.add(Math.min(index, closed.size()), hour);
     }
 
     void write(ByteWriter out, Scope scope) {

@@ -50,10 +50,10 @@ public record LedgerExtract(int journal, long firstSerial, List<Balance> balance
                         Collectors.toList()));
     }
 
-    /** Each is small enough for an entry or a batch. There are none without payers. */
+    /** Each is small enough for a batch. There are none without payers. */
     List<LedgerExtract> inParts() {
         return balances.stream()
-                .gather(Gatherers.windowFixed(Math.min(Charge.MOST_IN_ONE_ENTRY, ROWS_IN_ONE_PART / hours.size())))
+                .gather(Gatherers.windowFixed(ROWS_IN_ONE_PART / hours.size()))
                 .map(this::restrictedTo)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package quire.feature.usage;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
@@ -30,7 +29,7 @@ import quire.spi.StateMachineType;
  * pieces         rows of the payer's number, or -1 (4), and the stored bytes (8), by piece
  * last reports   rows of ReportId, by node
  * carried        a list of Carried
- * restored       how many parts of a backup have counted (4)
+ * restored       see LedgerBackup
  * bytes in rows  the sum of the pieces' stored bytes (8)
  * </pre>
  */
@@ -69,8 +68,9 @@ public final class UsageLedger implements JournalStateMachine {
     private final SparseRows<BilledPiece> pieces = new SparseRows<>(BilledPiece::write, this::readPiece);
     private final SparseRows<ReportId> lastReports = new SparseRows<>(ReportId::write, ReportId::read);
     private final CarriedTotals carried = new CarriedTotals();
+    private final LedgerBackup backup = new LedgerBackup(balances);
     private long bytesInRows;
-    private int restoredParts;
+
     private long checkpoints;
     private boolean isUsed;
 
@@ -93,8 +93,7 @@ public final class UsageLedger implements JournalStateMachine {
                 carried.merge(copy, charge -> balances.of(charge.payer()).addEarlier(charge.traffic()));
             case UsageEntry.StartHour(int hour) -> balances.startHour(hour);
             case UsageEntry.DropHours(long beforeSerial) -> balances.dropHoursBefore(beforeSerial);
-            case UsageEntry.Restored(int number, LedgerExtract part)
-            when number == restoredParts -> balances.restore(part, restoredParts++ == 0);
+            case UsageEntry.Restored part -> backup.apply(part);
             case Payload.SwapInCopies swap ->
                 swap.copies()
                         .forEach(copy -> billLike(
@@ -187,11 +186,7 @@ public final class UsageLedger implements JournalStateMachine {
 
     @Override
     public List<FeaturePayload> entriesForBackup() {
-        List<FeaturePayload> entries = new ArrayList<>();
-        extract(LedgerExtract.NO_JOURNAL, _ -> true)
-                .inParts()
-                .forEach(part -> entries.add(new UsageEntry.Restored(entries.size(), part)));
-        return entries;
+        return backup.toEntries();
     }
 
     @Override
@@ -201,7 +196,8 @@ public final class UsageLedger implements JournalStateMachine {
         checkpoints += scope == Scope.CHANGED ? 1 : 0;
         lastReports.write(out, scope);
         carried.write(out, scope);
-        out.int32(restoredParts).int64(bytesInRows);
+        backup.write(out);
+        out.int64(bytesInRows);
     }
 
     @Override
@@ -211,7 +207,7 @@ public final class UsageLedger implements JournalStateMachine {
         pieces.read(in);
         lastReports.read(in);
         carried.read(in);
-        restoredParts = in.int32();
+        backup.read(in);
         bytesInRows = in.int64();
     }
 

@@ -132,7 +132,7 @@ class UsageLedgerTest {
 
         assertThat(second).hasSizeLessThan(400);
         assertThat(written(Scope.WHOLE)).isEqualTo(whole);
-        assertThat(written(Scope.CHANGED)).hasSize(52);
+        assertThat(written(Scope.CHANGED)).hasSize(60);
     }
 
     @ParameterizedTest

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
-import quire.broker.LedJournal;
 import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
 import quire.model.metadata.Quota;
