@@ -17,7 +17,9 @@ public final class Attempt {
     private static final int TEXT_AT = BatchBytes.HEADER_BYTES + Integer.BYTES;
 
     /** What a producer wants appended. Its retries all have the same content. */
-    public record Content(String text, int records, long producerId, int sequence, int producerEpoch) {
+    public record Content(String text, int records, long producerId, int sequence, int producerEpoch, @Nullable SimulatedTransaction transaction) {
+public Content(String text, int records, long producerId, int sequence, int producerEpoch) { this(text, records, producerId, sequence, producerEpoch, null); }
+
         public Content(String text, int records, long producerId, int sequence) {
             this(text, records, producerId, sequence, 0);
         }
@@ -72,7 +74,8 @@ public final class Attempt {
                 .putInt(8, TEXT_AT + text.length - 12)
                 .put(16, (byte) 2)
                 .putInt(17, content.text().hashCode())
-                .putInt(23, content.records() - 1)
+                .put(22, (byte) (content.transaction() == null ? 0 : 0x10))
+.putInt(23, content.records() - 1)
                 .putLong(35, stampedAt / World.MILLI)
                 .putLong(43, content.producerId())
                 .putShort(51, (short) content.producerEpoch())
@@ -88,7 +91,7 @@ public final class Attempt {
     }
 
     static String textIn(byte[] batch) {
-        return new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
+        return new BatchBytes(batch).isMarker() ? "" : new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
     }
 
     public String text() {

@@ -17,6 +17,7 @@ public final class Campaign {
     private static final String USAGE = """
             usage: bin/simulate --seeds A..B [--threads N] [--stop-at-first]   runs those schedules, A and B included
                                 [--with-bucket]                                but only those of them that have a bucket
+                                [--with-transactions]                          or that have transactions
                    bin/simulate --seed N [--messages]                          replays one, telling what happens""";
     private static final int FAILURES_SHOWN = 40;
 
@@ -75,7 +76,7 @@ public final class Campaign {
         } else if (seeds.length == 2 && (seeds[0] + seeds[1]).matches("\\d+")) {
             int threads = Integer.parseInt(
                     valueOf("--threads", words, "" + Runtime.getRuntime().availableProcessors()));
-            LongPredicate isWanted = each -> !words.contains("--with-bucket") || TieringWorkload.settings(each) != null;
+            LongPredicate isWanted = each -> (!words.contains("--with-bucket") || TieringWorkload.settings(each) != null) && (!words.contains("--with-transactions") || TransactionWorkload.isPartOf(each));
             report(
                     Long.parseLong(seeds[0]),
                     Long.parseLong(seeds[1]),

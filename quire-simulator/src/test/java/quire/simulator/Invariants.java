@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.feature.transactions.partition.PartitionTransactions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -304,7 +305,7 @@ final class Invariants {
                 state.epoch(),
                 state.machine(UsageLedger.TYPE).extract(0, _ -> true),
                 Producers.of(state).size(),
-                summary(state.machine(Tiers.TYPE)),
+                summary(state.machine(Tiers.TYPE)), summary(PartitionTransactions.of(state)),
                 state.localBytes(),
                 state.partitions().stream()
                         .map(p -> List.of(
@@ -319,9 +320,9 @@ final class Invariants {
                         .collect(Collectors.toSet()));
     }
 
-    private static ByteBuffer summary(Tiers tiers) {
+    private static ByteBuffer summary(JournalStateMachine machine) {
         var out = new ByteWriter();
-        tiers.write(out, JournalStateMachine.Scope.WHOLE);
+        machine.write(out, JournalStateMachine.Scope.WHOLE);
         return out.view();
     }
 
@@ -406,11 +407,11 @@ final class Invariants {
         }
         history.add(entry);
         checkMembers(cluster.topology().journal(journal));
-        applyToPartitions(journal, replica.state(), entry);
+        applyToPartitions(leader, journal, replica.state(), entry);
         cluster.bucketWatch().onCommit(leader.node, journal, replica.state(), entry);
     }
 
-    private void applyToPartitions(int journal, JournalState state, Entry entry) {
+    private void applyToPartitions(NodeProcess leader, int journal, JournalState state, Entry entry) {
         Set<Long> changed = new LinkedHashSet<>();
         BiConsumer<Long, Consumer<PieceHistory>> change = (pieceId, how) -> {
             if (PieceIds.isAnnex(pieceId)) {
@@ -441,7 +442,7 @@ final class Invariants {
                 SimulatedPartition partition = cluster.partition(id);
                 if (partition.keepsPromises()) {
                     partition.pieces.onBatch(journal, entry.epoch(), id, bytes.array());
-                    partition.history.onBatch(attempts.get(Attempt.numberIn(bytes.array())), bytes.array());
+                    if (bytes.isMarker()) { partition.history.onMarker(leader, bytes); } else { partition.history.onBatch(attempts.get(Attempt.numberIn(bytes.array())), bytes.array()); }
                 }
             }
             case Payload.Trims(var trims) ->
@@ -467,7 +468,8 @@ final class Invariants {
             case Payload.TrimGaps(long id, long _) -> change.accept(id, PieceHistory::onGap);
             case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
             case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
-            case Payload.EpochStart _, FeaturePayload _, Payload.Evictions _, Payload.MetadataSeen _ -> {}
+            case FeaturePayload payload -> cluster.coordinators.onCommit(payload);
+case Payload.EpochStart _, Payload.Evictions _, Payload.MetadataSeen _ -> {}
         }
         for (long pieceId : changed) {
             SimulatedPartition partition = cluster.partition(pieceId);

@@ -29,7 +29,9 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         return led.nextOffset(route.pieceId());
     }
 
-    OffsetGaps gaps() {
+    long stableOffset() { long stable = led.stableOffset(route.pieceId()); history().transactions.checkStableOffset(node, stable); return stable; }
+
+OffsetGaps gaps() {
         return led.gaps(route.pieceId());
     }
 

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.model.entry.Marker;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import quire.model.metadata.Topic;
 final class PartitionHistory {
     private record Batch(Attempt attempt, byte[] bytes, long endOffset, long bytesAfter, long committedAt) {}
 
-    final CleaningHistory cleaning;
+    final CleaningHistory cleaning; final TransactionHistory transactions;
 
     private final World world;
     private final SimulatedPartition partition;
@@ -40,7 +41,8 @@ final class PartitionHistory {
     PartitionHistory(World world, SimulatedPartition partition) {
         this.world = world;
         this.partition = partition;
-        this.cleaning = new CleaningHistory(world, partition, this);
+        this.transactions = new TransactionHistory(world, partition);
+this.cleaning = new CleaningHistory(world, partition, this);
     }
 
     long startOffset() {
@@ -106,7 +108,19 @@ final class PartitionHistory {
         if (attempt.partition != partition || !Arrays.equals(sent, 16, sent.length, bytes, 16, bytes.length)) {
             throw world.violation("%s was changed on its way into %s", attempt, partition);
         }
-        if (new BatchBytes(bytes).baseOffset() != nextOffset) {
+        if (attempt.content.transaction() instanceof SimulatedTransaction transaction) { transactions.onBatch(transaction, new BatchBytes(bytes)); }
+add(attempt, bytes);
+}
+
+/** It counts as an empty message, which is no older than the one before. */
+void onMarker(NodeProcess leader, BatchBytes marker) {
+  long sentAt = nextOffset == 0 ? 0 : sentAt(nextOffset - 1);
+  add(new Attempt(-1, partition, Attempt.Content.plain(""), leader, sentAt, sentAt), marker.array());
+  transactions.onMarker(Marker.in(marker));
+}
+
+private void add(Attempt attempt, byte[] bytes) {
+if (new BatchBytes(bytes).baseOffset() != nextOffset) {
             throw world.violation("%s got offset %d, not %d", attempt, new BatchBytes(bytes).baseOffset(), nextOffset);
         }
         checkSequence(attempt);
@@ -119,7 +133,8 @@ final class PartitionHistory {
 
     private void checkSequence(Attempt attempt) {
         Attempt.Content content = attempt.content;
-        long producer = content.producerId();
+        // A transactional producer's sequence starts again with each epoch.
+long producer = content.producerId() + (content.transaction() == null ? 0 : (long) content.producerEpoch() << 47);
         if (producer < 0) {
             return;
         }
@@ -366,8 +381,7 @@ final class PartitionHistory {
         for (byte[] bytes : read) {
             var batch = new BatchBytes(bytes);
             long end = batch.baseOffset() + batch.recordCount();
-            if (SimulatedFormat.isCleaned(bytes)
-                    && cleaning.wasSwappedIn(bytes)
+            if ((SimulatedFormat.isCleaned(bytes) || batch.isMarker()) && cleaning.wasSwappedIn(bytes)
                     && batch.baseOffset() <= next
                     && next < end) {
                 world.reach(Situation.CLEANED_BATCH_READ);

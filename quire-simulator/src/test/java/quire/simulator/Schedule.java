@@ -88,7 +88,8 @@ final class Schedule {
             AdminCommand.CreateTopic topic = operator.newTopic();
             cluster.createTopic(topic.name(), topic.partitions(), topic.settings());
         }
-        Clients clients = new Clients(cluster);
+        workloads.forEach(Workload::prepare);
+Clients clients = new Clients(cluster);
         Nemesis nemesis = new Nemesis(cluster, operator);
         if (cluster.blueprint.journalsPerNode > 1) {
             strikeWhileBalancing(nemesis, clients);

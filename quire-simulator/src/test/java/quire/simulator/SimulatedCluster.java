@@ -40,7 +40,7 @@ public final class SimulatedCluster {
     final Consensus consensus;
     Build buildOfNewNodes = Build.THIS;
     final Inspector inspector;
-    final MoveWatch moveWatch;
+    final MoveWatch moveWatch; final SimulatedCoordinators coordinators = new SimulatedCoordinators(this);
     private final SimulatedNetwork network;
     private final SimulatedBucket bucket;
     private final BucketWatch bucketWatch;
@@ -206,7 +206,7 @@ public final class SimulatedCluster {
     /** Those of deleted topics too, if they were seen here before. */
     public List<SimulatedPartition> partitions() {
         for (Topic topic : consensus.committed().catalog().topics()) {
-            for (int index = 0; index < topic.partitionCount(); index++) {
+            for (int index = 0; index < topic.partitionCount() && !coordinators.own(topic); index++) {
                 if (!partitions.containsKey(topic.partitionId(index))) {
                     partitions.put(topic.partitionId(index), new SimulatedPartition(this, topic, index));
                 }

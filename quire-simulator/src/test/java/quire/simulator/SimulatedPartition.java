@@ -281,7 +281,8 @@ public final class SimulatedPartition {
         world.note(() -> Trace.DETAIL + attempt + " is sent, having gone back in epoch " + arrival.wentBackInEpoch());
         var style = new RetryStyle(isKafkajs, content.fingerprint(), isKafkajs, false);
         int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
-        return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true), _ -> {
+        var claim = content.transaction() instanceof SimulatedTransaction transaction ? transaction.claim : null;
+return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim), _ -> {
             arrival.answered(requireNonNull(attempt.result));
             onAnswer.accept(attempt);
         });
@@ -338,7 +339,10 @@ public final class SimulatedPartition {
         return List.copyOf(consumeAllByOffset().values());
     }
 
-    public NavigableMap<Long, String> consumeAllByOffset() {
+    /** What a {@code read_committed} consumer gets, a batch at a time, up to the stable offset. */
+public List<String> consumeCommitted() { return new CommittedReader(this, 0).readAll(1); }
+
+public NavigableMap<Long, String> consumeAllByOffset() {
         cluster.runUntil(this::isServed, ofSeconds(10));
         LeaderQueries leader = via(leader());
         NavigableMap<Long, String> texts = new TreeMap<>();

@@ -20,10 +20,14 @@ interface Workload {
                 new BackupWorkload(cluster),
                 new AccessWorkload(cluster),
                 new QueueWorkload(cluster),
-                new CompactionWorkload(cluster));
+                new TransactionWorkload(cluster),
+new CompactionWorkload(cluster));
     }
 
-    /** Faults are about to strike. A schedule starts and stops a workload several times. */
+    /** The first topics exist, and no fault has struck yet. */
+default void prepare() {}
+
+/** Faults are about to strike. A schedule starts and stops a workload several times. */
     void start();
 
     void stop();

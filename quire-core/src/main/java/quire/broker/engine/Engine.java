@@ -1,5 +1,7 @@
 package quire.broker.engine;
 
+import quire.spi.Feature;
+import quire.registry.Features;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,11 +48,13 @@ public final class Engine implements Broker {
     private final Store store;
     private final NodeAssembler node;
 
-    public Engine(EngineConfig config, Host host, Store store) {
+    public Engine(EngineConfig config, Host host, Store store) { this(config, host, store, Features.ALL); }
+
+public Engine(EngineConfig config, Host host, Store store, List<Feature> features) {
         this.config = config;
         this.host = host;
         this.store = store;
-        this.node = new NodeAssembler(config, host, store);
+        this.node = new NodeAssembler(config, host, store, features);
     }
 
     /** @param message anything but a {@link ToController} */

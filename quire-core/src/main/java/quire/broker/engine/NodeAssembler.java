@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.spi.Feature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Host;
@@ -82,7 +83,7 @@ final class NodeAssembler {
 
     private final Host host;
 
-    NodeAssembler(EngineConfig config, Host host, Store store) {
+    NodeAssembler(EngineConfig config, Host host, Store store, List<Feature> features) {
         this.host = host;
         int self = config.self().node();
         Catalog catalog = cluster.catalog();
@@ -234,7 +235,7 @@ final class NodeAssembler {
                 services,
                 producerIds,
                 this::onMoved);
-        Features.ALL.forEach(feature -> services.add(feature.start(context)));
+        features.forEach(feature -> services.add(feature.start(context)));
         services.add(status);
         services.add(journals);
         services.everyTick(lifecycle::resumeQuarantined, writes::tick);

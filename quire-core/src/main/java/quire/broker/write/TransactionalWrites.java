@@ -67,7 +67,9 @@ final class TransactionalWrites {
                 && sequencer.goesBackSince(open.firstOffset(), write.pieceId(), write.batch());
     }
 
-    private @Nullable OpenTransaction openFor(ProducedBatch write) {
+    void refuseAll(Outcome outcome) { gate.refuseAll(outcome); }
+
+private @Nullable OpenTransaction openFor(ProducedBatch write) {
         return gate.openFor(write.pieceId(), applicantOf(write).producer());
     }
 

@@ -49,10 +49,7 @@ public final class JournalTransactions implements JournalPart {
 
     @Override
     public void onLeadershipEnded() {
-        if (leader instanceof Leader ended) {
-            leader = null;
-            ended.gate().close();
-        }
+        leader = null;
     }
 
     @Override

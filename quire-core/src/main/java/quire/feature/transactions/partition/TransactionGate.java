@@ -170,7 +170,7 @@ public final class TransactionGate {
                 Outcome outcome = answer == null ? Outcome.UNAVAILABLE : actOn(answer, question, route);
                 int refused = outcome == Outcome.OK
                         ? 0
-                        : outcome == Outcome.INVALID_TRANSACTION_STATE ? asked : writes.size();
+                        : outcome == Outcome.INVALID_TRANSACTION_STATE ? Math.min(asked, writes.size()) : writes.size();
                 writes.subList(0, refused).forEach(write -> write.refuse(outcome));
                 writes.subList(refused, writes.size()).forEach(HeldWrite::resume);
             }
@@ -216,9 +216,8 @@ public final class TransactionGate {
         return Objects.requireNonNullElse(held.remove(lane), List.of());
     }
 
-    /** The leadership is over. Answers that are still to come find no writes. */
-    void close() {
+    public void refuseAll(Outcome outcome) {
         unasked.clear();
-        List.copyOf(held.keySet()).forEach(lane -> take(lane).forEach(write -> write.refuse(Outcome.NOT_LEADER)));
+        List.copyOf(held.keySet()).forEach(lane -> take(lane).forEach(write -> write.refuse(outcome)));
     }
 }
