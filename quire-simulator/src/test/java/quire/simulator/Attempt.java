@@ -17,8 +17,16 @@ public final class Attempt {
     private static final int TEXT_AT = BatchBytes.HEADER_BYTES + Integer.BYTES;
 
     /** What a producer wants appended. Its retries all have the same content. */
-    public record Content(String text, int records, long producerId, int sequence, int producerEpoch, @Nullable SimulatedTransaction transaction) {
-public Content(String text, int records, long producerId, int sequence, int producerEpoch) { this(text, records, producerId, sequence, producerEpoch, null); }
+    public record Content(
+            String text,
+            int records,
+            long producerId,
+            int sequence,
+            int producerEpoch,
+            @Nullable SimulatedTransaction transaction) {
+        public Content(String text, int records, long producerId, int sequence, int producerEpoch) {
+            this(text, records, producerId, sequence, producerEpoch, null);
+        }
 
         public Content(String text, int records, long producerId, int sequence) {
             this(text, records, producerId, sequence, 0);
@@ -75,7 +83,7 @@ public Content(String text, int records, long producerId, int sequence, int prod
                 .put(16, (byte) 2)
                 .putInt(17, content.text().hashCode())
                 .put(22, (byte) (content.transaction() == null ? 0 : 0x10))
-.putInt(23, content.records() - 1)
+                .putInt(23, content.records() - 1)
                 .putLong(35, stampedAt / World.MILLI)
                 .putLong(43, content.producerId())
                 .putShort(51, (short) content.producerEpoch())
@@ -91,7 +99,9 @@ public Content(String text, int records, long producerId, int sequence, int prod
     }
 
     static String textIn(byte[] batch) {
-        return new BatchBytes(batch).isMarker() ? "" : new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
+        return new BatchBytes(batch).isMarker()
+                ? ""
+                : new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
     }
 
     public String text() {

@@ -138,12 +138,23 @@ final class BackupWorkload implements Workload {
     private void check(Held before, NavigableMap<Long, KeyedRecord> read, long completeAt) {
         PartitionHistory history = before.partition().history;
         history.checkRecords(List.copyOf(read.values()));
+        if (read.keySet().stream().anyMatch(history.transactions::isAborted)) {
+            throw world.violation("a restore shows aborted messages of %s", before.partition());
+        }
         Map<String, KeyedRecord> table = CleaningHistory.lastOfEachKey(read.values());
-        Map<String, KeyedRecord> deletions = CleaningHistory.lastOfEachKey(
-                before.written().stream().filter(KeyedRecord::isTombstone).toList());
+        Map<String, KeyedRecord> deletions =
+                CleaningHistory.lastOfEachKey(history.cleaning.withoutAborted(before.written()).stream()
+                        .filter(KeyedRecord::isTombstone)
+                        .toList());
         for (KeyedRecord record : before.written()) {
             if (history.committedAt(record.offset()) >= completeAt) {
                 return;
+            }
+            if (!history.transactions.wasCommittedBefore(record.offset(), completeAt)) {
+                world.reachIf(
+                        history.transactions.isAborted(record.offset()),
+                        Situation.ABORTED_MESSAGE_HIDDEN_AFTER_A_RESTORE);
+                continue;
             }
             boolean isReplaced = !(record.key() instanceof String key)
                     || (table.getOrDefault(key, deletions.get(key)) instanceof KeyedRecord last

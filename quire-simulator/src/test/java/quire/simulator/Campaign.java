@@ -76,7 +76,9 @@ public final class Campaign {
         } else if (seeds.length == 2 && (seeds[0] + seeds[1]).matches("\\d+")) {
             int threads = Integer.parseInt(
                     valueOf("--threads", words, "" + Runtime.getRuntime().availableProcessors()));
-            LongPredicate isWanted = each -> (!words.contains("--with-bucket") || TieringWorkload.settings(each) != null) && (!words.contains("--with-transactions") || TransactionWorkload.isPartOf(each));
+            LongPredicate isWanted =
+                    each -> (!words.contains("--with-bucket") || TieringWorkload.settings(each) != null)
+                            && (!words.contains("--with-transactions") || TransactionWorkload.isPartOf(each));
             report(
                     Long.parseLong(seeds[0]),
                     Long.parseLong(seeds[1]),

@@ -125,9 +125,11 @@ final class CleaningHistory {
         if (end < cleanedEnd()) {
             throw world.violation("%s was cleaned up to %d, and now only to %d", partition, cleanedEnd(), end);
         }
-        if (end > history.transactions.stableOffset()) { throw world.violation("%s was cleaned up to %d, into an open transaction", partition, end); }
-List<KeyedRecord> written = withoutAborted(history.records(history.startOffset(), end));
-world.reachIf(written.size() < end - history.startOffset(), Situation.ABORTED_MESSAGE_CLEANED_AWAY);
+        if (end > history.transactions.stableOffset()) {
+            throw world.violation("%s was cleaned up to %d, into an open transaction", partition, end);
+        }
+        List<KeyedRecord> written = withoutAborted(history.records(history.startOffset(), end));
+        world.reachIf(written.size() < end - history.startOffset(), Situation.ABORTED_MESSAGE_CLEANED_AWAY);
         Map<String, KeyedRecord> last = lastOfEachKey(written);
         written.stream()
                 .filter(record -> survives(record.offset()) && !kept.containsKey(record.offset()))
@@ -149,11 +151,17 @@ world.reachIf(written.size() < end - history.startOffset(), Situation.ABORTED_ME
         if (!survives(offset) || (!kept.isEmpty() && kept.lastKey() >= offset)) {
             throw world.violation("compaction has brought back or repeated %s of %s", record, partition);
         }
-        if (history.transactions.isAborted(offset)) { throw world.violation("compaction has kept %s of %s, which was aborted", record, partition); }
-kept.put(offset, record);
+        if (history.transactions.isAborted(offset)) {
+            throw world.violation("compaction has kept %s of %s, which was aborted", record, partition);
+        }
+        kept.put(offset, record);
     }
 
-List<KeyedRecord> withoutAborted(Collection<KeyedRecord> records) { return records.stream().filter(record -> !history.transactions.isAborted(record.offset())).toList(); }
+    List<KeyedRecord> withoutAborted(Collection<KeyedRecord> records) {
+        return records.stream()
+                .filter(record -> !history.transactions.isAborted(record.offset()))
+                .toList();
+    }
 
     private void checkRemoval(KeyedRecord record, Map<String, KeyedRecord> last) {
         boolean isLast = record.key() != null && record.equals(last.get(record.key()));

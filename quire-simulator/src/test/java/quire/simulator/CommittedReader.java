@@ -1,9 +1,10 @@
 package quire.simulator;
 
 import java.util.ArrayList;
-import quire.model.entry.BatchBytes;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quire.model.entry.BatchBytes;
+
 /** A {@code read_committed} consumer of one partition, together with the front end's part in its fetches. */
 final class CommittedReader {
     final SimulatedPartition partition;
@@ -25,7 +26,8 @@ final class CommittedReader {
                 reached = offset;
                 deadline = cluster.world.now() + 60 * World.SECOND;
             } else if (cluster.world.now() > deadline) {
-                throw cluster.world.violation("a read_committed consumer is stuck at offset %d of %s", offset, partition);
+                throw cluster.world.violation(
+                        "a read_committed consumer is stuck at offset %d of %s", offset, partition);
             } else {
                 cluster.world.runFor(100 * World.MILLI);
             }
@@ -50,10 +52,14 @@ final class CommittedReader {
         long stable = leader.stableOffset();
         return leader.readBatches(from, maxBytes)
                 .thenCompose(read -> {
-                    List<BatchBytes> batches = read.stream().map(BatchBytes::new).filter(batch -> batch.baseOffset() < stable).toList();
+                    List<BatchBytes> batches = read.stream()
+                            .map(BatchBytes::new)
+                            .filter(batch -> batch.baseOffset() < stable)
+                            .toList();
                     var search = leader.led().findAborts(partition.topic(), leader.route(), batches, from);
                     partition.cluster.world.reachIf(!search.isDone(), Situation.ABORTS_FOUND_BY_THEIR_MARKERS);
-                    return search.thenAccept(aborts -> batches.forEach(batch -> take(node, batch, !aborts.cover(batch))));
+                    return search.thenAccept(
+                            aborts -> batches.forEach(batch -> take(node, batch, !aborts.cover(batch))));
                 })
                 .handle((_, failure) -> failure == null);
     }

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import quire.feature.transactions.partition.PartitionTransactions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +20,7 @@ import quire.feature.compaction.Cleanings;
 import quire.feature.producers.ProducerArchives;
 import quire.feature.producers.Producers;
 import quire.feature.tiering.state.Tiers;
+import quire.feature.transactions.partition.PartitionTransactions;
 import quire.feature.usage.UsageLedger;
 import quire.model.Outcome;
 import quire.model.PieceIds;
@@ -305,7 +305,8 @@ final class Invariants {
                 state.epoch(),
                 state.machine(UsageLedger.TYPE).extract(0, _ -> true),
                 Producers.of(state).size(),
-                summary(state.machine(Tiers.TYPE)), summary(PartitionTransactions.of(state)),
+                summary(state.machine(Tiers.TYPE)),
+                summary(PartitionTransactions.of(state)),
                 state.localBytes(),
                 state.partitions().stream()
                         .map(p -> List.of(
@@ -442,7 +443,11 @@ final class Invariants {
                 SimulatedPartition partition = cluster.partition(id);
                 if (partition.keepsPromises()) {
                     partition.pieces.onBatch(journal, entry.epoch(), id, bytes.array());
-                    if (bytes.isMarker()) { partition.history.onMarker(leader, bytes); } else { partition.history.onBatch(attempts.get(Attempt.numberIn(bytes.array())), bytes.array()); }
+                    if (bytes.isMarker()) {
+                        partition.history.onMarker(leader, bytes);
+                    } else {
+                        partition.history.onBatch(attempts.get(Attempt.numberIn(bytes.array())), bytes.array());
+                    }
                 }
             }
             case Payload.Trims(var trims) ->
@@ -469,7 +474,7 @@ final class Invariants {
             case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
             case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
             case FeaturePayload payload -> cluster.coordinators.onCommit(payload);
-case Payload.EpochStart _, Payload.Evictions _, Payload.MetadataSeen _ -> {}
+            case Payload.EpochStart _, Payload.Evictions _, Payload.MetadataSeen _ -> {}
         }
         for (long pieceId : changed) {
             SimulatedPartition partition = cluster.partition(pieceId);

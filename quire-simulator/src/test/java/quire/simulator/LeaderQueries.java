@@ -29,9 +29,13 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         return led.nextOffset(route.pieceId());
     }
 
-    long stableOffset() { long stable = led.stableOffset(route.pieceId()); history().transactions.checkStableOffset(node, stable); return stable; }
+    long stableOffset() {
+        long stable = led.stableOffset(route.pieceId());
+        history().transactions.checkStableOffset(node, stable);
+        return stable;
+    }
 
-OffsetGaps gaps() {
+    OffsetGaps gaps() {
         return led.gaps(route.pieceId());
     }
 

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import quire.model.entry.Marker;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import quire.model.Outcome;
 import quire.model.RetryStyle;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
+import quire.model.entry.Marker;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
@@ -23,7 +23,8 @@ import quire.model.metadata.Topic;
 final class PartitionHistory {
     private record Batch(Attempt attempt, byte[] bytes, long endOffset, long bytesAfter, long committedAt) {}
 
-    final CleaningHistory cleaning; final TransactionHistory transactions;
+    final CleaningHistory cleaning;
+    final TransactionHistory transactions;
 
     private final World world;
     private final SimulatedPartition partition;
@@ -42,7 +43,7 @@ final class PartitionHistory {
         this.world = world;
         this.partition = partition;
         this.transactions = new TransactionHistory(world, partition);
-this.cleaning = new CleaningHistory(world, partition, this);
+        this.cleaning = new CleaningHistory(world, partition, this);
     }
 
     long startOffset() {
@@ -108,19 +109,21 @@ this.cleaning = new CleaningHistory(world, partition, this);
         if (attempt.partition != partition || !Arrays.equals(sent, 16, sent.length, bytes, 16, bytes.length)) {
             throw world.violation("%s was changed on its way into %s", attempt, partition);
         }
-        if (attempt.content.transaction() instanceof SimulatedTransaction transaction) { transactions.onBatch(transaction, new BatchBytes(bytes)); }
-add(attempt, bytes);
-}
+        if (attempt.content.transaction() instanceof SimulatedTransaction transaction) {
+            transactions.onBatch(transaction, new BatchBytes(bytes));
+        }
+        add(attempt, bytes);
+    }
 
-/** It counts as an empty message, which is no older than the one before. */
-void onMarker(NodeProcess leader, BatchBytes marker) {
-  long sentAt = nextOffset == 0 ? 0 : sentAt(nextOffset - 1);
-  add(new Attempt(-1, partition, Attempt.Content.plain(""), leader, sentAt, sentAt), marker.array());
-  transactions.onMarker(Marker.in(marker));
-}
+    /** It counts as an empty message, which is no older than the one before. */
+    void onMarker(NodeProcess leader, BatchBytes marker) {
+        long sentAt = nextOffset == 0 ? 0 : sentAt(nextOffset - 1);
+        add(new Attempt(-1, partition, Attempt.Content.plain(""), leader, sentAt, sentAt), marker.array());
+        transactions.onMarker(Marker.in(marker));
+    }
 
-private void add(Attempt attempt, byte[] bytes) {
-if (new BatchBytes(bytes).baseOffset() != nextOffset) {
+    private void add(Attempt attempt, byte[] bytes) {
+        if (new BatchBytes(bytes).baseOffset() != nextOffset) {
             throw world.violation("%s got offset %d, not %d", attempt, new BatchBytes(bytes).baseOffset(), nextOffset);
         }
         checkSequence(attempt);
@@ -134,7 +137,8 @@ if (new BatchBytes(bytes).baseOffset() != nextOffset) {
     private void checkSequence(Attempt attempt) {
         Attempt.Content content = attempt.content;
         // A transactional producer's sequence starts again with each epoch.
-long producer = content.producerId() + (content.transaction() == null ? 0 : (long) content.producerEpoch() << 47);
+        long producer =
+                content.producerId() + (content.transaction() == null ? 0 : (long) content.producerEpoch() << 47);
         if (producer < 0) {
             return;
         }
@@ -285,6 +289,10 @@ long producer = content.producerId() + (content.transaction() == null ? 0 : (lon
         }
     }
 
+    boolean isMarker(long offset) {
+        return new BatchBytes(batches.floorEntry(offset).getValue().bytes()).isMarker();
+    }
+
     long timestampAt(long offset) {
         return new BatchBytes(batches.floorEntry(offset).getValue().bytes()).maxTimestamp();
     }
@@ -381,7 +389,8 @@ long producer = content.producerId() + (content.transaction() == null ? 0 : (lon
         for (byte[] bytes : read) {
             var batch = new BatchBytes(bytes);
             long end = batch.baseOffset() + batch.recordCount();
-            if ((SimulatedFormat.isCleaned(bytes) || batch.isMarker()) && cleaning.wasSwappedIn(bytes)
+            if ((SimulatedFormat.isCleaned(bytes) || batch.isMarker())
+                    && cleaning.wasSwappedIn(bytes)
                     && batch.baseOffset() <= next
                     && next < end) {
                 world.reach(Situation.CLEANED_BATCH_READ);

@@ -122,8 +122,11 @@ final class QueueHistory {
         world.note(() -> Trace.DETAIL
                 + "%s delivers offset %d of %s for time %d".formatted(group, offset, partition, deliveries));
         require(offset < partition.history.nextOffset(), offset, "was delivered before it committed");
-        require(!settings.readsCommitted() || offset < partition.history.transactions.stableOffset(), offset, "was delivered before it was stable");
-require(job.finishedAt > askedAt, offset, "was delivered after its acceptance or rejection was confirmed");
+        require(
+                !settings.readsCommitted() || offset < partition.history.transactions.stableOffset(),
+                offset,
+                "was delivered before it was stable");
+        require(job.finishedAt > askedAt, offset, "was delivered after its acceptance or rejection was confirmed");
         require(
                 job.releasedAt > askedAt || now + SLACK >= job.backsOffUntil,
                 offset,

@@ -61,7 +61,7 @@ final class QueueWorkload implements Workload {
         settings.put(QueueSettings.BACKOFF_MS, Long.toString(random.between(1, 1000) - 1));
         settings.put(QueueSettings.DELAYS, Boolean.toString(random.chance(0.3)));
         settings.put(QueueSettings.ISOLATION, queues.isEmpty() ? "read_committed" : "read_uncommitted");
-Topic target = random.oneOf(cluster.partitions()).topic();
+        Topic target = random.oneOf(cluster.partitions()).topic();
         if (target.number() != partition.topic().number()) {
             settings.put(QueueSettings.DEAD_LETTER_TOPIC, target.name());
         }

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,9 @@ import java.util.function.UnaryOperator;
 import quire.broker.LedJournal;
 import quire.feature.tiering.backup.BackupService;
 import quire.feature.tiering.backup.OperatorErrand;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.entry.CommittedBatch;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.RestoreStep;
 import quire.model.metadata.Route;
@@ -71,10 +75,11 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
         return cluster.node(0).broker().service(BackupService.class);
     }
 
-    /** Past the checker, which knows nothing of the old cluster's writes. */
+    /** As a {@code read_committed} consumer, but past the checker, which knows nothing of the old cluster's writes. */
     static NavigableMap<Long, KeyedRecord> readAll(SimulatedPartition partition) {
         SimulatedCluster cluster = partition.cluster;
         NavigableMap<Long, KeyedRecord> records = new TreeMap<>();
+        long[] position = {0};
         cluster.runUntil(
                 () -> {
                     if (!partition.isServed()) {
@@ -82,19 +87,30 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
                     }
                     LedJournal led = requireNonNull(partition.ledBy(partition.leader()));
                     Route route = partition.route();
-                    long offset =
-                            Math.max(led.startOffset(route.pieceId()), records.isEmpty() ? 0 : records.lastKey() + 1);
+                    long offset = Math.max(led.startOffset(route.pieceId()), position[0]);
                     if (offset >= partition.via(partition.leader()).nextOffset()) {
                         return true;
                     }
-                    cluster
+                    long stable = led.stableOffset(route.pieceId());
+                    List<BatchBytes> batches = cluster
                             .await(led.read(partition.topic(), route, offset, 1 << 20)
                                     .exceptionally(_ -> List.of()))
                             .stream()
-                            .flatMap(batch ->
-                                    SimulatedFormat.recordsIn(batch.bytes().array()).stream())
+                            .map(CommittedBatch::bytes)
+                            .filter(batch -> batch.baseOffset() < stable && offset < stable)
+                            .toList();
+                    Optional<Aborts> aborts = cluster.await(led.findAborts(partition.topic(), route, batches, offset)
+                            .handle((found, _) -> Optional.ofNullable(found)));
+                    if (batches.isEmpty() || aborts.isEmpty()) {
+                        cluster.runFor(Duration.ofMillis(100));
+                        return false;
+                    }
+                    batches.stream()
+                            .filter(batch -> !batch.isMarker() && !aborts.get().cover(batch))
+                            .flatMap(batch -> SimulatedFormat.recordsIn(batch.array()).stream())
                             .filter(record -> record.offset() >= offset)
                             .forEach(record -> records.put(record.offset(), record));
+                    position[0] = batches.getLast().endOffset();
                     return false;
                 },
                 LIMIT);

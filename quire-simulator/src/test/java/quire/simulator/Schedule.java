@@ -89,7 +89,7 @@ final class Schedule {
             cluster.createTopic(topic.name(), topic.partitions(), topic.settings());
         }
         workloads.forEach(Workload::prepare);
-Clients clients = new Clients(cluster);
+        Clients clients = new Clients(cluster);
         Nemesis nemesis = new Nemesis(cluster, operator);
         if (cluster.blueprint.journalsPerNode > 1) {
             strikeWhileBalancing(nemesis, clients);

@@ -40,7 +40,8 @@ public final class SimulatedCluster {
     final Consensus consensus;
     Build buildOfNewNodes = Build.THIS;
     final Inspector inspector;
-    final MoveWatch moveWatch; final SimulatedCoordinators coordinators = new SimulatedCoordinators(this);
+    final MoveWatch moveWatch;
+    final SimulatedCoordinators coordinators = new SimulatedCoordinators(this);
     private final SimulatedNetwork network;
     private final SimulatedBucket bucket;
     private final BucketWatch bucketWatch;

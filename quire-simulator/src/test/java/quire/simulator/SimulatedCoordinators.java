@@ -1,15 +1,15 @@
 package quire.simulator;
 
-import quire.feature.transactions.state.CoordinatorEntry;
-import quire.feature.transactions.protocol.Coordinators;
-import quire.model.entry.FeaturePayload;
 import java.util.HashMap;
-import quire.model.metadata.JournalRow;
 import java.util.Map;
 import java.util.Objects;
 import quire.feature.transactions.partition.PartitionEntry;
-import quire.model.metadata.Topic;
+import quire.feature.transactions.protocol.Coordinators;
+import quire.feature.transactions.state.CoordinatorEntry;
+import quire.model.entry.FeaturePayload;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
 
 /** The groups' shards, which here only coordinate transactions. Clients and operators leave their topic alone. */
 final class SimulatedCoordinators {
@@ -23,7 +23,9 @@ final class SimulatedCoordinators {
 
     private boolean exist;
 
-    SimulatedCoordinators(SimulatedCluster cluster) { this.cluster = cluster; }
+    SimulatedCoordinators(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
 
     /** For a cluster without faults. */
     void create() {
@@ -36,11 +38,14 @@ final class SimulatedCoordinators {
         }
     }
 
-    boolean own(Topic topic) { return exist && topic.name().equals(Topic.GROUPS); }
+    boolean own(Topic topic) {
+        return exist && topic.name().equals(Topic.GROUPS);
+    }
 
     /** As the controller has it. */
     JournalRow journalOf(String transactionalId) {
-        Route shard = Objects.requireNonNull(Coordinators.routeOf(cluster.consensus.committed().catalog(), transactionalId));
+        Route shard = Objects.requireNonNull(
+                Coordinators.routeOf(cluster.consensus.committed().catalog(), transactionalId));
         return cluster.topology().journal(shard.journal());
     }
 
@@ -52,11 +57,13 @@ final class SimulatedCoordinators {
         if (entry instanceof CoordinatorEntry.Settle(String id, long serial)) {
             settledSerials.put(id, serial);
         } else if (entry instanceof PartitionEntry.BeginTransaction begin
-                && begin.serial() <= settledSerials.getOrDefault(begin.producer().transactionalId(), 0L)
+                && begin.serial()
+                        <= settledSerials.getOrDefault(begin.producer().transactionalId(), 0L)
                 && keepsPromisesFor(begin.producer().transactionalId())
                 && cluster.partition(begin.pieceId()).keepsPromises()
                 && cluster.partition(begin.pieceId()).exists()) {
-            throw cluster.world.violation("a partition has confirmed a transaction's end, and then committed %s", begin);
+            throw cluster.world.violation(
+                    "a partition has confirmed a transaction's end, and then committed %s", begin);
         }
     }
 }

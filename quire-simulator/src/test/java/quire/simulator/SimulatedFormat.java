@@ -28,8 +28,10 @@ final class SimulatedFormat implements BatchFormat {
                             .slice())
                     .list(in -> new KeyedRecord(in.int64(), in.int32(), in.int64(), in.string()));
         }
-        if (batch.isMarker()) { return List.of(new KeyedRecord(batch.endOffset() - 1, 0, batch.maxTimestamp(), "")); }
-String text = Attempt.textIn(bytes);
+        if (batch.isMarker()) {
+            return List.of(new KeyedRecord(batch.endOffset() - 1, 0, batch.maxTimestamp(), ""));
+        }
+        String text = Attempt.textIn(bytes);
         return IntStream.range(0, batch.recordCount())
                 .mapToObj(index -> new KeyedRecord(batch.baseOffset() + index, index, batch.maxTimestamp(), text))
                 .toList();

@@ -282,7 +282,7 @@ public final class SimulatedPartition {
         var style = new RetryStyle(isKafkajs, content.fingerprint(), isKafkajs, false);
         int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
         var claim = content.transaction() instanceof SimulatedTransaction transaction ? transaction.claim : null;
-return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim), _ -> {
+        return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim), _ -> {
             arrival.answered(requireNonNull(attempt.result));
             onAnswer.accept(attempt);
         });
@@ -340,9 +340,11 @@ return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, con
     }
 
     /** What a {@code read_committed} consumer gets, a batch at a time, up to the stable offset. */
-public List<String> consumeCommitted() { return new CommittedReader(this, 0).readAll(1); }
+    public List<String> consumeCommitted() {
+        return new CommittedReader(this, 0).readAll(1);
+    }
 
-public NavigableMap<Long, String> consumeAllByOffset() {
+    public NavigableMap<Long, String> consumeAllByOffset() {
         cluster.runUntil(this::isServed, ofSeconds(10));
         LeaderQueries leader = via(leader());
         NavigableMap<Long, String> texts = new TreeMap<>();

@@ -2,6 +2,7 @@ package quire.simulator;
 
 import java.util.Optional;
 import quire.broker.RetryContext;
+
 /** One transaction as its producer sees it. All that anybody learns of its outcome, in any partition, must agree. */
 public final class SimulatedTransaction {
     final RetryContext.Transaction claim;
@@ -32,18 +33,24 @@ public final class SimulatedTransaction {
         if (commits && !mayHaveCommitted()) {
             throw cluster.world.violation("%s is committed in %s, against its producer's will", this, partition);
         }
-        cluster.world.reachIf(commits && firstMarker.isPresent(), Situation.TRANSACTION_COMMITTED_IN_SEVERAL_PARTITIONS);
+        cluster.world.reachIf(
+                commits && firstMarker.isPresent(), Situation.TRANSACTION_COMMITTED_IN_SEVERAL_PARTITIONS);
         cluster.world.reachIf(!commits && wasAskedToCommit, Situation.TRANSACTION_ABORTED_DESPITE_ITS_PRODUCER);
         firstMarker = firstMarker.or(() -> Optional.of(commits));
         checkAgreement(commits);
     }
 
     private void checkAgreement(boolean commits) {
-        if ((toldToProducer.orElse(commits) != commits || firstMarker.orElse(commits) != commits) && cluster.coordinators.keepsPromisesFor(claim.id())) {
-            throw cluster.world.violation("%s is torn: whether it commits is %s, but its producer heard %s, and its first marker says %s", this, commits, toldToProducer, firstMarker);
+        if ((toldToProducer.orElse(commits) != commits || firstMarker.orElse(commits) != commits)
+                && cluster.coordinators.keepsPromisesFor(claim.id())) {
+            throw cluster.world.violation(
+                    "%s is torn: whether it commits is %s, but its producer heard %s, and its first marker says %s",
+                    this, commits, toldToProducer, firstMarker);
         }
     }
 
     @Override
-    public String toString() { return name; }
+    public String toString() {
+        return name;
+    }
 }

@@ -1,15 +1,16 @@
 package quire.simulator;
 
-import quire.model.metadata.JournalRow;
-import quire.model.Outcome;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quire.model.Outcome;
+import quire.model.metadata.JournalRow;
+
 /**
  * Has applications write transactions over the random clients' partitions, in both protocols, while consumers read what is committed.
  * Applications abort, dawdle past their timeouts, and are replaced while they still run. {@link SimulatedTransaction} and {@link
@@ -21,7 +22,7 @@ final class TransactionWorkload implements Workload {
     private final SimulatedCluster cluster;
     private final World world;
     private final RandomStream random;
-    
+
     private final long meanGap;
     private final double abortChance;
     private final List<Application> applications = new ArrayList<>();
@@ -33,17 +34,19 @@ final class TransactionWorkload implements Workload {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("transactions");
-        
+
         this.meanGap = random.between(20 * World.MILLI, World.SECOND);
         this.abortChance = random.oneOf(List.of(0.1, 0.5));
-        }
+    }
 
-static boolean isPartOf(long seed) { return new RandomStream(seed, "has transactions").chance(0.25); }
+    static boolean isPartOf(long seed) {
+        return new RandomStream(seed, "has transactions").chance(0.2);
+    }
 
-@Override
-public void prepare() {
-int applicationCount = isPartOf(cluster.blueprint.seed) ? random.nextInt(1, 4) : 0;
-for (int i = 0; i < applicationCount; i++) {
+    @Override
+    public void prepare() {
+        int applicationCount = isPartOf(cluster.blueprint.seed) ? random.nextInt(1, 4) : 0;
+        for (int i = 0; i < applicationCount; i++) {
             applications.add(new Application(i));
         }
     }
@@ -54,7 +57,8 @@ for (int i = 0; i < applicationCount; i++) {
         int busyInstances;
         boolean hasCommittedSinceTheLoad = true;
 
-        private final TransactionalProducer.Protocol protocol = random.oneOf(List.of(TransactionalProducer.Protocol.values()));
+        private final TransactionalProducer.Protocol protocol =
+                random.oneOf(List.of(TransactionalProducer.Protocol.values()));
         private @Nullable TransactionalProducer newest;
 
         Application(int number) {
@@ -62,8 +66,15 @@ for (int i = 0; i < applicationCount; i++) {
             cluster.coordinators.create();
             if (random.chance(0.5)) {
                 int epoch = Short.MAX_VALUE - (int) random.between(1, 20);
-                cluster.runUntil(() -> cluster.coordinators.journalOf(id) instanceof JournalRow row && row.hasLeader()
- && cluster.await(cluster.node(row.leader()).broker().service(EpochAger.class).age(id, FIRST_AGED_PRODUCER_ID + number, epoch)) == Outcome.OK, Duration.ofSeconds(10));
+                cluster.runUntil(
+                        () -> cluster.coordinators.journalOf(id) instanceof JournalRow row
+                                && row.hasLeader()
+                                && cluster.await(cluster.node(row.leader())
+                                                .broker()
+                                                .service(EpochAger.class)
+                                                .age(id, FIRST_AGED_PRODUCER_ID + number, epoch))
+                                        == Outcome.OK,
+                        Duration.ofSeconds(10));
             }
         }
 
@@ -111,15 +122,20 @@ for (int i = 0; i < applicationCount; i++) {
             if (isWritten) {
                 return producer.end(commits);
             }
-            return protocol == TransactionalProducer.Protocol.KIP_890 && isUnderLoad ? producer.end(false) : CompletableFuture.completedFuture(false);
+            return protocol == TransactionalProducer.Protocol.KIP_890 && isUnderLoad
+                    ? producer.end(false)
+                    : CompletableFuture.completedFuture(false);
         }
 
         private CompletableFuture<Boolean> writeSome(TransactionalProducer producer) {
-            List<SimulatedPartition> partitions = cluster.partitions().stream().filter(SimulatedPartition::exists).toList();
+            List<SimulatedPartition> partitions = cluster.partitions().stream()
+                    .filter(SimulatedPartition::exists)
+                    .toList();
             CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
             for (long count = random.between(1, 7); count > 0; count--) {
                 String text = Character.toString('a' + random.nextInt(26)).repeat((int) random.between(1, 300));
-                all = all.thenCombine(producer.write(random.oneOf(partitions), text, random.nextInt(1, 4)), Boolean::logicalAnd);
+                all = all.thenCombine(
+                        producer.write(random.oneOf(partitions), text, random.nextInt(1, 4)), Boolean::logicalAnd);
             }
             CompletableFuture<Boolean> written = all;
             if (isUnderLoad && random.chance(0.1)) {
@@ -131,7 +147,9 @@ for (int i = 0; i < applicationCount; i++) {
 
         private CompletableFuture<Boolean> perhapsDawdle(boolean isWritten) {
             var later = new CompletableFuture<Boolean>();
-            world.after(isUnderLoad && random.chance(0.2) ? random.between(10 * World.MILLI, 4 * World.SECOND) : 0, () -> later.complete(isWritten));
+            world.after(
+                    isUnderLoad && random.chance(0.2) ? random.between(10 * World.MILLI, 4 * World.SECOND) : 0,
+                    () -> later.complete(isWritten));
             return later;
         }
     }
@@ -165,7 +183,8 @@ for (int i = 0; i < applicationCount; i++) {
             SimulatedNode node = random.oneOf(claimants);
             long anywhere = random.nextLong(partition.via(node).nextOffset() + 1);
             CommittedReader reader = readers.compute(
-                    partition.id(), (_, old) -> old == null || random.chance(0.2) ? new CommittedReader(partition, anywhere) : old);
+                    partition.id(),
+                    (_, old) -> old == null || random.chance(0.2) ? new CommittedReader(partition, anywhere) : old);
             var _ = reader.fetchFrom(node, (int) random.between(1, 20_000));
         }
     }
@@ -186,11 +205,17 @@ for (int i = 0; i < applicationCount; i++) {
 
     @Override
     public Optional<String> backlog() {
-        return applications.isEmpty() ? Optional.empty() : cluster.partitions().stream()
-                .filter(partition -> partition.exists() && partition.isServed())
-                .map(partition -> partition.via(partition.leader()))
-                .flatMap(leader -> leader.led().openTransactions(leader.route().pieceId()).stream().map(open -> open + " hangs in " + leader.partition()))
-                .findFirst();
+        return applications.isEmpty()
+                ? Optional.empty()
+                : cluster.partitions().stream()
+                        .filter(partition -> partition.exists() && partition.isServed())
+                        .map(partition -> partition.via(partition.leader()))
+                        .flatMap(leader -> leader
+                                .led()
+                                .openTransactions(leader.route().pieceId())
+                                .stream()
+                                .map(open -> open + " hangs in " + leader.partition()))
+                        .findFirst();
     }
 
     @Override

@@ -1,28 +1,27 @@
 package quire.simulator;
 
-import java.util.ArrayList;
-import quire.model.metadata.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import quire.feature.transactions.protocol.Coordinators;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.HashMap;
-import quire.model.metadata.JournalRow;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import quire.model.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Resends;
 import quire.broker.RetryContext;
-import quire.feature.transactions.protocol.Ruling;
-import java.util.function.Supplier;
 import quire.feature.transactions.coordinator.TransactionDesk;
-import quire.feature.transactions.state.TransactionRow;
+import quire.feature.transactions.protocol.Coordinators;
 import quire.feature.transactions.protocol.ProducerSession;
-
+import quire.feature.transactions.protocol.Ruling;
+import quire.feature.transactions.state.TransactionRow;
+import quire.model.Outcome;
+import quire.model.metadata.Catalog;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 
 /**
@@ -41,7 +40,11 @@ public final class TransactionalProducer {
     private static final long PATIENCE = 6 * World.SECOND;
     private static final long BACKOFF = 100 * World.MILLI;
 
-    private enum Verdict { DONE, TRY_AGAIN, FAILED }
+    private enum Verdict {
+        DONE,
+        TRY_AGAIN,
+        FAILED
+    }
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -54,7 +57,8 @@ public final class TransactionalProducer {
     private int transactions;
     private double echoChance;
 
-    public TransactionalProducer(SimulatedCluster cluster, String transactionalId, Protocol protocol, Duration timeout) {
+    public TransactionalProducer(
+            SimulatedCluster cluster, String transactionalId, Protocol protocol, Duration timeout) {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("producers of " + transactionalId);
@@ -66,14 +70,20 @@ public final class TransactionalProducer {
     }
 
     /** Has the network deliver some requests a second time, perhaps much later. */
-    void echoRequests(double chance) { echoChance = chance; }
+    void echoRequests(double chance) {
+        echoChance = chance;
+    }
 
     public SimulatedNode coordinator() {
-        return cluster.node(cluster.coordinators.journalOf(session.transactionalId()).leader());
+        return cluster.node(
+                cluster.coordinators.journalOf(session.transactionalId()).leader());
     }
 
     private SimulatedTransaction nextTransaction() {
-        return new SimulatedTransaction(cluster, new RetryContext.Transaction(session.transactionalId(), protocol == Protocol.KIP_890), "transaction %d of %s".formatted(transactions++, session));
+        return new SimulatedTransaction(
+                cluster,
+                new RetryContext.Transaction(session.transactionalId(), protocol == Protocol.KIP_890),
+                "transaction %d of %s".formatted(transactions++, session));
     }
 
     /** Aborts whatever is open. The first call fences every earlier instance. */
@@ -95,7 +105,8 @@ public final class TransactionalProducer {
     }
 
     private void goOnWith(TransactionRow row) {
-        var granted = new ProducerSession(session.transactionalId(), row.grant().producerId(), row.grant().epoch());
+        var granted = new ProducerSession(
+                session.transactionalId(), row.grant().producerId(), row.grant().epoch());
         if (!granted.equals(session)) {
             sequences.clear();
         }
@@ -111,9 +122,10 @@ public final class TransactionalProducer {
         ProducerSession writer = session;
         int sequence = sequences.merge(partition, records, Integer::sum) - records;
         var content = new Attempt.Content(text, records, writer.producerId(), sequence, writer.epoch(), transaction);
-        return add(partition).thenCompose(isAdded -> isAdded
-                ? persist(() -> send(partition, content), true)
-                : CompletableFuture.completedFuture(false));
+        return add(partition)
+                .thenCompose(isAdded -> isAdded
+                        ? persist(() -> send(partition, content), true)
+                        : CompletableFuture.completedFuture(false));
     }
 
     /** For a story that sends it by itself. */
@@ -133,7 +145,8 @@ public final class TransactionalProducer {
         if (leaderBy(catalog -> catalog.routeOf(partition.id())) instanceof SimulatedNode leader) {
             partition.send(leader, new Resends<>(() -> 0), null, 0, false, content, answered -> {
                 Outcome outcome = Objects.requireNonNull(answered.result).outcome();
-                verdict.complete(verdictOf(outcome.isStored(), outcome.isRetriedHere() || outcome == Outcome.NOT_LEADER));
+                verdict.complete(
+                        verdictOf(outcome.isStored(), outcome.isRetriedHere() || outcome == Outcome.NOT_LEADER));
             });
         } else {
             verdict.complete(verdictOf(false, partition.exists()));
@@ -142,13 +155,18 @@ public final class TransactionalProducer {
     }
 
     private CompletableFuture<Boolean> askCoordinator(
-            Function<TransactionDesk, CompletableFuture<TransactionDesk.Answer>> request, boolean mayEcho, Consumer<TransactionRow> onGranted) {
+            Function<TransactionDesk, CompletableFuture<TransactionDesk.Answer>> request,
+            boolean mayEcho,
+            Consumer<TransactionRow> onGranted) {
         List<TransactionRow> grants = new ArrayList<>();
-        Supplier<CompletableFuture<Verdict>> attempt = () -> leaderBy(catalog -> Coordinators.routeOf(catalog, session.transactionalId())) instanceof SimulatedNode node
+        Supplier<CompletableFuture<Verdict>> attempt = () -> leaderBy(
+                                catalog -> Coordinators.routeOf(catalog, session.transactionalId()))
+                        instanceof SimulatedNode node
                 ? request.apply(node.broker().service(TransactionDesk.class)).thenApply(answer -> {
                     world.note(() -> Trace.DETAIL + node + " answers " + answer);
                     Optional.ofNullable(answer.row()).ifPresent(grants::add);
-                    return verdictOf(answer.ruling() == Ruling.GRANTED, answer.ruling().isWorthRetrying());
+                    return verdictOf(
+                            answer.ruling() == Ruling.GRANTED, answer.ruling().isWorthRetrying());
                 })
                 : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
         return persist(attempt, mayEcho).thenApply(isGranted -> {
@@ -165,25 +183,31 @@ public final class TransactionalProducer {
 
     /** Any node's metadata may be stale. */
     private @Nullable SimulatedNode leaderBy(Function<Catalog, @Nullable Route> lookUp) {
-        if (!(random.oneOf(cluster.nodes()).process() instanceof NodeProcess asked && lookUp.apply(asked.broker.cluster().catalog()) instanceof Route route)) {
+        if (!(random.oneOf(cluster.nodes()).process() instanceof NodeProcess asked
+                && lookUp.apply(asked.broker.cluster().catalog()) instanceof Route route)) {
             return null;
         }
         JournalRow row = asked.broker.cluster().topology().journal(route.journal());
-        return row.hasLeader() && cluster.node(row.leader()).process() instanceof NodeProcess leader && leader.broker.servingState().admitsClients()
+        return row.hasLeader()
+                        && cluster.node(row.leader()).process() instanceof NodeProcess leader
+                        && leader.broker.servingState().admitsClients()
                 ? leader.node
                 : null;
     }
 
     private CompletableFuture<Boolean> persist(Supplier<CompletableFuture<Verdict>> attempt, boolean mayEcho) {
         if (mayEcho && random.chance(echoChance)) {
-            world.after(random.between(World.MILLI, 3 * World.SECOND), () -> { var _ = attempt.get(); });
+            world.after(random.between(World.MILLI, 3 * World.SECOND), () -> {
+                var _ = attempt.get();
+            });
         }
         var result = new CompletableFuture<Boolean>();
         tryUntil(world.now() + PATIENCE, attempt, result);
         return result;
     }
 
-    private void tryUntil(long deadline, Supplier<CompletableFuture<Verdict>> attempt, CompletableFuture<Boolean> result) {
+    private void tryUntil(
+            long deadline, Supplier<CompletableFuture<Verdict>> attempt, CompletableFuture<Boolean> result) {
         CompletableFuture<Verdict> answer = attempt.get();
         world.after(REQUEST_TIMEOUT, () -> answer.complete(Verdict.TRY_AGAIN));
         var _ = answer.thenAccept(verdict -> {

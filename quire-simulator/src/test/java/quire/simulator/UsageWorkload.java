@@ -281,7 +281,8 @@ final class UsageWorkload implements Workload {
         JournalHistory history = cluster.invariants.journal(journal);
         for (int position = 0; position < end && !history.forfeited; position++) {
             if (history.entry(position).payload() instanceof Payload.Batch(long id, BatchBytes bytes)
-                    && !PieceIds.isAnnex(id) && !bytes.isMarker()) {
+                    && !PieceIds.isAnnex(id)
+                    && !bytes.isMarker()) {
                 bytesByTenant.merge(cluster.partition(id).topic().tenant(), (long) bytes.length(), Long::sum);
             }
         }

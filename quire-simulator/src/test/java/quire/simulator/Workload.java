@@ -21,13 +21,13 @@ interface Workload {
                 new AccessWorkload(cluster),
                 new QueueWorkload(cluster),
                 new TransactionWorkload(cluster),
-new CompactionWorkload(cluster));
+                new CompactionWorkload(cluster));
     }
 
     /** The first topics exist, and no fault has struck yet. */
-default void prepare() {}
+    default void prepare() {}
 
-/** Faults are about to strike. A schedule starts and stops a workload several times. */
+    /** Faults are about to strike. A schedule starts and stops a workload several times. */
     void start();
 
     void stop();

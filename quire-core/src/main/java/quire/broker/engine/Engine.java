@@ -1,7 +1,5 @@
 package quire.broker.engine;
 
-import quire.spi.Feature;
-import quire.registry.Features;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +31,9 @@ import quire.model.metadata.ClusterState;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.registry.Features;
 import quire.spi.EngineConfig;
+import quire.spi.Feature;
 import quire.spi.NodeService;
 import quire.spi.ReadBarrier;
 import quire.storage.Store;
@@ -48,9 +48,11 @@ public final class Engine implements Broker {
     private final Store store;
     private final NodeAssembler node;
 
-    public Engine(EngineConfig config, Host host, Store store) { this(config, host, store, Features.ALL); }
+    public Engine(EngineConfig config, Host host, Store store) {
+        this(config, host, store, Features.ALL);
+    }
 
-public Engine(EngineConfig config, Host host, Store store, List<Feature> features) {
+    public Engine(EngineConfig config, Host host, Store store, List<Feature> features) {
         this.config = config;
         this.host = host;
         this.store = store;

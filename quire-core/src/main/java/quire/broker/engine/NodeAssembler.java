@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.spi.Feature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Host;
@@ -47,8 +46,8 @@ import quire.model.Headroom;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Route;
-import quire.registry.Features;
 import quire.spi.EngineConfig;
+import quire.spi.Feature;
 import quire.spi.PeerCalls;
 import quire.spi.ReadBarrier;
 import quire.storage.Store;

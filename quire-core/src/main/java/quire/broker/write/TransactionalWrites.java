@@ -67,9 +67,11 @@ final class TransactionalWrites {
                 && sequencer.goesBackSince(open.firstOffset(), write.pieceId(), write.batch());
     }
 
-    void refuseAll(Outcome outcome) { gate.refuseAll(outcome); }
+    void refuseAll(Outcome outcome) {
+        gate.refuseAll(outcome);
+    }
 
-private @Nullable OpenTransaction openFor(ProducedBatch write) {
+    private @Nullable OpenTransaction openFor(ProducedBatch write) {
         return gate.openFor(write.pieceId(), applicantOf(write).producer());
     }
 

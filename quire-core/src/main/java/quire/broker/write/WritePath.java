@@ -248,7 +248,8 @@ public final class WritePath {
         Predicate<ProducedBatch> isOverdue = write -> cannotOutwaitJournal(write) || write.hasTimedOut(nowNanos);
         if (log.isStuck()) {
             inFlight.giveUpOn(ProducedBatch.andThoseBehind(isOverdue), Outcome.TIMED_OUT);
-            outOfSequence.refuseAll(Outcome.TIMED_OUT); transactional.refuseAll(Outcome.UNAVAILABLE);
+            outOfSequence.refuseAll(Outcome.TIMED_OUT);
+            transactional.refuseAll(Outcome.UNAVAILABLE);
         }
         if (hasWaiting()) {
             waiting.removeIf(ProducedBatch.andThoseBehind(isOverdue.or(ProducedBatch::isAbandoned)))
@@ -265,7 +266,8 @@ public final class WritePath {
 
     public void refuseAll(Outcome outcome) {
         inFlight.giveUpOn(_ -> true, outcome);
-        outOfSequence.refuseAll(outcome); transactional.refuseAll(outcome);
+        outOfSequence.refuseAll(outcome);
+        transactional.refuseAll(outcome);
         waiting.removeIf(_ -> true).forEach(write -> write.refuse(outcome, telemetry));
     }
 }

@@ -1,33 +1,35 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.AdminCommand;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.stream.IntStream;
-import quire.simulator.KeyedRecord;
-import java.util.List;
-import java.util.Map;
-import quire.model.metadata.NodeInfo;
-import quire.model.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import quire.model.metadata.Quota;
-import quire.simulator.SimulatedCluster;
-import quire.simulator.SimulatedNode;
-import quire.simulator.SimulatedPartition;
-import quire.model.metadata.TenantCommand;
-import org.junit.jupiter.api.Test;
-import quire.feature.transactions.protocol.TransactionMessage;
-import quire.simulator.TransactionalProducer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import quire.simulator.TransactionalProducer.Protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quire.feature.transactions.protocol.TransactionMessage;
+import quire.model.Outcome;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Quota;
+import quire.model.metadata.TenantCommand;
 import quire.simulator.Attempt;
+import quire.simulator.KeyedRecord;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.simulator.TransactionalProducer;
+import quire.simulator.TransactionalProducer.Protocol;
 
 class TransactionTest {
     /** So few producers that a partition lists only four aborts. */
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(3).maxProducers(100).start();
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(3).maxProducers(100).start();
 
     private final SimulatedPartition orders = cluster.createPartition("shop.orders");
     private final SimulatedPartition payments = cluster.createPartition("shop.payments");
@@ -84,7 +86,8 @@ class TransactionTest {
     @Test
     void theNextTransactionBringsTheMarkerThatIsOwedAndTheLateDecisionLeavesItOpen() {
         TransactionalProducer till = start("till", Protocol.KIP_890);
-        var decisions = cluster.network().hold(envelope -> envelope.message() instanceof TransactionMessage.EndTransaction);
+        var decisions =
+                cluster.network().hold(envelope -> envelope.message() instanceof TransactionMessage.EndTransaction);
         succeed(till.write(orders, "first"));
         succeed(till.end(true));
         succeed(till.write(orders, "second"));
@@ -148,7 +151,8 @@ class TransactionTest {
         succeed(till.end(false));
         succeed(till.add(orders));
 
-        assertThat(orders.produceUnableToGoBack(till.batch("ordered", 0)).awaitOutcome()).isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
+        assertThat(orders.produceUnableToGoBack(till.batch("ordered", 0)).awaitOutcome())
+                .isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
     }
 
     @Test
@@ -156,7 +160,8 @@ class TransactionTest {
         TransactionalProducer till = start("till", Protocol.OLDER);
         succeed(till.write(orders, "ordered"));
 
-        assertThat(orders.produceUnableToGoBack(till.batch("another", 0)).awaitOutcome()).isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
+        assertThat(orders.produceUnableToGoBack(till.batch("another", 0)).awaitOutcome())
+                .isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
     }
 
     @Test
@@ -177,10 +182,12 @@ class TransactionTest {
         SimulatedNode leaving = orders.leader();
         List<Attempt> attempts = new ArrayList<>();
         leaving.broker().administer(List.of(new AdminCommand.SetDuty(leaving.id(), NodeInfo.Duty.MAINTENANCE)), 1000);
-        cluster.runUntil(() -> {
-            attempts.add(orders.produceVia(leaving, till.batch("stray", 0)));
-            return orders.ledBy(leaving) == null;
-        }, ofSeconds(5));
+        cluster.runUntil(
+                () -> {
+                    attempts.add(orders.produceVia(leaving, till.batch("stray", 0)));
+                    return orders.ledBy(leaving) == null;
+                },
+                ofSeconds(5));
 
         cluster.runFor(ofMillis(500));
 
@@ -191,7 +198,9 @@ class TransactionTest {
     void aTransactionKeepsItsSequenceThoughItsProducerIsForgottenMeanwhile() {
         TransactionalProducer till = start("till", Protocol.KIP_890);
         succeed(till.write(orders, "first"));
-        IntStream.range(0, 100).forEach(id -> orders.produce(Attempt.Content.idempotent("other", 100 + id, 0)).awaitAcknowledged());
+        IntStream.range(0, 100)
+                .forEach(id -> orders.produce(Attempt.Content.idempotent("other", 100 + id, 0))
+                        .awaitAcknowledged());
         cluster.runFor(ofSeconds(1));
 
         Attempt repeat = orders.produce(till.batch("first", 0));
@@ -207,7 +216,9 @@ class TransactionTest {
     void aTenantOverItsQuotaCanStillEndItsTransactions() {
         TransactionalProducer till = start("till", Protocol.KIP_890);
         succeed(till.write(orders, "ordered"));
-        assertThat(cluster.administer(new TenantCommand.SetQuotas("shop", Map.of(Quota.STORED_BYTES, 1L))).isOk()).isTrue();
+        assertThat(cluster.administer(new TenantCommand.SetQuotas("shop", Map.of(Quota.STORED_BYTES, 1L)))
+                        .isOk())
+                .isTrue();
         cluster.runUntil(() -> payments.produce("more").awaitOutcome() == Outcome.OVER_QUOTA, ofSeconds(5));
 
         endAndAwaitMarkers(till, true);
@@ -253,7 +264,9 @@ class TransactionTest {
 
     @Test
     void compactionLetsNoOpenOrAbortedValueReplaceACommittedOne() {
-        SimulatedPartition prices = cluster.createTopic("shop.prices", 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100")).getFirst();
+        SimulatedPartition prices = cluster.createTopic(
+                        "shop.prices", 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"))
+                .getFirst();
         TransactionalProducer till = start("till", Protocol.KIP_890);
         succeed(till.write(prices, "tea=1"));
         succeed(till.write(prices, "tea=2"));
@@ -265,6 +278,9 @@ class TransactionTest {
         succeed(till.end(false));
         cluster.runFor(ofSeconds(5));
 
-        assertThat(prices.readRecords()).map(KeyedRecord::text).as("a value, and the last marker").containsExactly("tea=2", "");
+        assertThat(prices.readRecords())
+                .map(KeyedRecord::text)
+                .as("a value, and the last marker")
+                .containsExactly("tea=2", "");
     }
 }

@@ -14,6 +14,7 @@ import quire.feature.transactions.protocol.TransactionMessage;
 import quire.model.PieceIds;
 import quire.model.Ticks;
 import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
@@ -82,6 +83,20 @@ final class LingeringTransactions {
                             TransactionMessage.DecisionTold.class,
                             PeerCalls.Patience.once(ROUND_MILLIS))
                     .thenAccept(answer -> answer.ifPresent(told -> onDecision.accept(told.decision(), partitionIds)));
+        } else {
+            abortIfNobodyCoordinates(name, partitionIds);
         }
+    }
+
+    /** A restored catalog may be from before the cluster had shards. */
+    private void abortIfNobodyCoordinates(Name name, List<Long> partitionIds) {
+        node.barrier().sync().thenAccept(isCurrent -> {
+            if (isCurrent && node.cluster().catalog().topic(Topic.GROUPS) == null) {
+                onDecision.accept(
+                        new Decision(
+                                name.producer().producerId(), name.producer().epoch(), name.serial(), false),
+                        partitionIds);
+            }
+        });
     }
 }

@@ -1,26 +1,27 @@
 package quire.feature.transactions.partition;
 
-import quire.model.entry.Abort;
-import quire.model.entry.Aborts;
-import java.util.ArrayList;
-import quire.model.entry.BatchBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import quire.model.entry.Marker;
-import quire.model.OffsetRange;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import quire.model.OffsetRange;
+import quire.model.entry.Abort;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.entry.Marker;
 
 /** An index and a scan together, on random logs of one message to a batch. */
 class AbortScanTest {
@@ -32,7 +33,10 @@ class AbortScanTest {
 
     private void write(long producerId) {
         open.computeIfAbsent(producerId, _ -> new ArrayList<>()).add((long) log.size());
-        append(new BatchBytes(ByteBuffer.allocate(BatchBytes.HEADER_BYTES).put(22, (byte) 0x10).putLong(43, producerId).array()));
+        append(new BatchBytes(ByteBuffer.allocate(BatchBytes.HEADER_BYTES)
+                .put(22, (byte) 0x10)
+                .putLong(43, producerId)
+                .array()));
     }
 
     private void end(long producerId, boolean commits) {
@@ -53,8 +57,13 @@ class AbortScanTest {
             scan.add(log.get((int) scan.position()), range);
             scannedBatches++;
         }
-        var aborts = new Aborts(Stream.concat(index.listedIn(range.from(), range.to()).stream(), scan.take(range).stream()).toList());
-        return log.subList((int) range.from(), (int) range.to()).stream().filter(aborts::cover).map(BatchBytes::baseOffset).collect(Collectors.toSet());
+        var aborts =
+                new Aborts(Stream.concat(index.listedIn(range.from(), range.to()).stream(), scan.take(range).stream())
+                        .toList());
+        return log.subList((int) range.from(), (int) range.to()).stream()
+                .filter(aborts::cover)
+                .map(BatchBytes::baseOffset)
+                .collect(Collectors.toSet());
     }
 
     private Set<Long> hiddenFrom(long start, int step) {
@@ -87,7 +96,9 @@ class AbortScanTest {
         for (int i = 0; i < 20; i++) {
             long start = random.nextInt(log.size());
             scannedBatches = 0;
-            assertThat(hiddenFrom(start, random.nextInt(1, 50))).isEqualTo(aborted.stream().filter(offset -> offset >= start).collect(Collectors.toSet()));
+            assertThat(hiddenFrom(start, random.nextInt(1, 50)))
+                    .isEqualTo(
+                            aborted.stream().filter(offset -> offset >= start).collect(Collectors.toSet()));
             assertThat(scannedBatches).isLessThanOrEqualTo(log.size());
         }
     }

@@ -1,10 +1,11 @@
 package quire.feature.transactions.partition;
 
-import java.util.function.IntToLongFunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import quire.feature.transactions.protocol.ProducerSession;
 
 class OpenBytesTest {
@@ -35,6 +36,7 @@ class OpenBytesTest {
 
     @Test
     void tenantsThatFillAJournalLeaveEveryOtherALittleRoom() {
-        assertThat(Stream.of("a", "b", "c", "d", "e", "f").map(tenant -> fill(tenant, count -> count))).containsExactly(2048, 2048, 2048, 2048, 16, 16);
+        assertThat(Stream.of("a", "b", "c", "d", "e", "f").map(tenant -> fill(tenant, count -> count)))
+                .containsExactly(2048, 2048, 2048, 2048, 16, 16);
     }
 }
