@@ -35,11 +35,11 @@ def produce_request(partition):
     return struct.pack(">i", len(body)) + body
 
 
-def journals_of_topic(cluster):
+def journals_of_topic(cluster, name=TOPIC.decode(), partitions=PARTITIONS):
     """Creates the topic if need be, and returns each partition's journal."""
-    path = "/api/topic?name=" + TOPIC.decode()
+    path = "/api/topic?name=" + name
     if not cluster.ask(1, path):
-        subprocess.run([cluster.options.quire, "topic", "create", TOPIC, "--partitions", str(PARTITIONS),
+        subprocess.run([cluster.options.quire, "topic", "create", name, "--partitions", str(partitions),
                         "--bootstrap", cluster.bootstrap], check=True, stdout=subprocess.DEVNULL)
     return [row["journal"] for row in json.loads(until("the topic", lambda: cluster.ask(1, path)))["partitions"]]
 
@@ -54,7 +54,8 @@ class Bystander:
         partition = next((index for index, row in enumerate(rows) if victim not in row["replicas"]), None)
         if partition is not None:
             self.figures = {SLOWEST: 0, REFUSED: 0}
-            connection = socket.create_connection(("127.0.0.1", cluster.port(rows[partition]["leader"])))
+            leader = rows[partition]["leader"]
+            connection = socket.create_connection((cluster.host(leader), cluster.port(leader)))
             threading.Thread(target=self.write, args=(connection, produce_request(partition)), daemon=True).start()
 
     def write(self, connection, request):

@@ -9,11 +9,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from . import network
+from . import network, stock
 from .bystander import Bystander, journals_of_topic
-from .cluster import finish, until
+from .cluster import until
 
 SICK_SECONDS = 25
+FROZEN_SECONDS = 10
+ZONE_SECONDS = 60
 QUIET_LIMIT_MS = 50
 
 
@@ -82,7 +84,7 @@ def await_commits(cluster, survey, victim, answers=False):
 
 def await_rejoined(cluster, load, node, homecoming_seconds=3):
     """Ready, with every journal back at its first replica, or else still coming back during the next trial."""
-    until(f"node {node} to be ready", lambda: cluster.ask(node, "/health/ready"))
+    cluster.await_ready(node)
     deadline = time.monotonic() + homecoming_seconds
     until("its share", lambda: time.monotonic() > deadline or all(
         journal["leader"] == journal["replicas"][0] for journal in cluster.survey()["journals"]), every=1)
@@ -95,11 +97,10 @@ def restart(cluster, load, victim):
         return report and report["engine"]["counters"]["replicationMessages"] and report
 
     began = time.monotonic()
-    starting = cluster.start_stopped()
+    cluster.start(victim)
     replicating_ms = until(f"node {victim} to replicate", replicating)["uptimeMillis"]
-    until(f"node {victim} to be ready", lambda: cluster.ask(victim, "/health/ready"))
+    cluster.await_ready(victim)
     ready = cluster.report(victim)
-    finish(starting)
     # Long enough that the counters of one kill and return don't run into the next.
     await_rejoined(cluster, load, victim, homecoming_seconds=12)
     return {"start to replicating, ms": replicating_ms,
@@ -161,6 +162,47 @@ def pause(cluster, load, options, controller=False):
         time.sleep(1)
         await_rejoined(cluster, load, victim)
         yield figures | {"stall, ms": load.stall_ms(began)}
+
+
+def pause_under_stock_clients(cluster, load, options):
+    for _ in range(options.trials):
+        topic, journal = stock.new_topic(cluster)
+        victim = cluster.survey()["journals"][journal]["leader"]
+        figures = {"node": victim}
+        with stock.producers(cluster, topic, figures):
+            began = time.monotonic()
+            cluster.signal(victim, signal.SIGSTOP)
+            time.sleep(FROZEN_SECONDS)
+            cluster.signal(victim, signal.SIGCONT)
+        await_rejoined(cluster, load, victim)
+        yield figures | {"stall, ms": load.stall_ms(began)}
+
+
+def zone_loss(cluster, load, options):
+    """The active controller's zone goes silent. With two copies left, the next controller's restart stops its journals."""
+    for _, first in victims(cluster, options, controller=True):
+        lost = [node for node in cluster.nodes() if cluster.zone(node) == cluster.zone(first)]
+        witness = next(node for node in cluster.nodes() if node not in lost)
+        began = time.monotonic()
+        for node in lost:
+            cluster.signal(node, signal.SIGSTOP)
+        time.sleep(ZONE_SECONDS)
+        figures = {"node": first, "stall, ms": load.stall_ms(began)}
+        second = until("a controller", lambda: cluster.survey(witness)["controller"])
+        stopped = time.monotonic()
+        cluster.stop(second, signal.SIGTERM)
+        away_ms = millis_since(stopped)
+        cluster.start(second)
+        cluster.await_ready(second)
+        load.await_caught_up()
+        figures["stall from the controller's new start, ms"] = max(0, load.stall_ms(stopped) - away_ms)
+        for node in lost:
+            cluster.stop(node, signal.SIGKILL)
+            cluster.start(node)
+        for node in lost:
+            cluster.await_ready(node)
+        await_rejoined(cluster, load, first, homecoming_seconds=12)
+        yield figures
 
 
 def isolation(cluster, _, victim):
@@ -229,26 +271,24 @@ def sickness(fault):
 
 
 def rolling_restarts(cluster, load, options):
-    for _ in range(options.rolls):
-        yield from rolling_restart(cluster, load)
-
-
-def rolling_restart(cluster, load):
-    """One trial a node. The last lasts until that node leads again."""
-    began = time.monotonic()
-    rolling = cluster.command("restart", stderr=subprocess.PIPE)
-    left = cluster.size
-    for line in rolling.stderr:
-        if not (back := re.match(r"Node (\d+) is back after ([\d.]+) s", line)):
-            continue
-        left -= 1
-        if not left:
-            await_rejoined(cluster, load, int(back[1]))
-        if load.since(began):
-            yield {"node": int(back[1]), "stall, ms": load.stall_ms(began), "stop to ready, s": float(back[2])}
-            began = load.latest().ended
-    if rolling.wait():
-        raise SystemExit(f"failover: {line}")
+    """One trial a node, with the active controller last. With two builds, each roll goes to the other."""
+    for roll in range(options.rolls):
+        cluster.release = options.next if options.next and roll % 2 == 0 else options.quire
+        controller = cluster.survey()["controller"]
+        order = sorted(cluster.nodes(), key=lambda node: node == controller)
+        for node in order[-options.roll_nodes:]:
+            subprocess.run([options.quire, "node", "safe-to-stop", str(node), "--wait", "--bootstrap", cluster.bootstrap],
+                           check=True, capture_output=True)
+            began = time.monotonic()
+            cluster.stop(node, signal.SIGTERM)
+            cluster.start(node)
+            load.await_caught_up(not_before=time.monotonic() + 0.3)
+            leaving_ms = load.stall_ms(began)
+            cluster.await_ready(node)
+            ready_ms = millis_since(began)
+            await_rejoined(cluster, load, node, homecoming_seconds=3 if node == order[-1] else 0)
+            yield {"node": node, "stall, ms": load.stall_ms(began), "stall as it leaves, ms": leaving_ms,
+                   "stop to ready, ms": ready_ms}
 
 
 def spread(cluster, label):
@@ -323,9 +363,10 @@ def calm(cluster, load, options):
                     counters(survey, node)["inSyncChanges"] for node in cluster.nodes()),
                 "leaders moved": sum(journal["epoch"] for journal in survey["journals"])}
 
-    before, began = totals(), time.monotonic()
+    before, began, connections = totals(), time.monotonic(), cluster.door_sockets()
     time.sleep(options.watch)
     yield {name: total - before[name] for name, total in totals().items()} | {
+        "connections at the door": len(connections), "of those, ended": len(connections - cluster.door_sockets()),
         "acknowledged a second": round(statistics.mean(second.acknowledged for second in load.since(began)))}
 
 
@@ -334,6 +375,8 @@ EVENTS = {
     "kill-controller": lambda *context: kill(*context, controller=True),
     "pause": pause,
     "pause-controller": lambda *context: pause(*context, controller=True),
+    "pause-stock": pause_under_stock_clients,
+    "zone": zone_loss,
     "cut": cut(isolation),
     "cut-controller": cut(isolation, controller=True),
     "cut-one-way": cut(one_way_cut),

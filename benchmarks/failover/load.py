@@ -20,11 +20,11 @@ class Load:
         self.stop_file = cluster.folder / "stop"
         self.log = cluster.folder / "bench.log"
         # A consumer waits on a paused node for its whole timeout, and its messages must outlast that.
-        pausing = any(event.startswith(("pause", "cut", "sick")) for event in options.event)
+        pausing = any(event.startswith(("pause", "cut", "sick", "zone")) for event in options.event)
         lengthen = pausing and "--hot-retention" not in options.bench
         retention = ["--hot-retention", f"{options.request_timeout + 15}s"] if lengthen else []
         self.process = subprocess.Popen(
-            [options.quire, "bench", "--bootstrap", cluster.bootstrap, "--partitions", str(options.partitions),
+            [options.quire, "bench", "--bootstrap", cluster.client_bootstrap(), "--partitions", str(options.partitions),
              "--rate", str(options.rate), "--warmup", f"{options.warmup}s", "--duration", "600m",
              "--request-timeout", f"{options.request_timeout}s",
              "--groups", str(options.groups),

@@ -2,12 +2,9 @@
 import os
 import subprocess
 import sys
-from pathlib import Path
 
-from .cluster import Cluster, until
+from .deployment import DOOR_SOURCE
 
-ROOT = Path(__file__).resolve().parents[2]
-FLUSH_HOOK = "quire-system-tests/src/main/resources/quire/system/faults/flush-hook.c"
 INSIDE = "QUIRE_FAILOVER_NAMESPACE"
 EVERY_NODE = "127.0.1.0/24"
 CLIENTS = "127.0.0.1"
@@ -45,39 +42,6 @@ def both_ways(one, other):
 
 
 def from_clients(host, port):
-    """The HTTP port still answers, so that the node can be watched."""
-    return [f"ip saddr {CLIENTS} ip daddr {host} tcp dport {port}", f"ip saddr {host} tcp sport {port}"]
-
-
-class CuttableCluster(Cluster):
-    """`quire cluster` puts all nodes on one address, so these are started one by one."""
-
-    def host(self, node):
-        return f"127.0.1.{node}"
-
-    def flush_orders(self, node):
-        """While this file exists, each of the node's flushes takes the milliseconds that it names."""
-        return self.folder / f"flush-orders-{node}"
-
-    def hook_library(self):
-        library = ROOT / "target/flush-hook.so"
-        library.parent.mkdir(exist_ok=True)
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / FLUSH_HOOK, "-ldl"], check=True)
-        return library
-
-    def grow(self, size):
-        founders = ",".join(f"{node}@{self.address(node)}" for node in range(1, 6 if size >= 5 else 4))
-        cores = max(2, len(os.sched_getaffinity(0)) // size)
-        java = {"JAVA_OPTS": f"-XX:ActiveProcessorCount={cores} {os.environ.get('JAVA_OPTS', '')}"}
-        if "sick-disk" in self.options.event:
-            java["LD_PRELOAD"] = str(self.hook_library())
-        for node in self.nodes():
-            java["FLUSH_HOOK_FILE"] = str(self.flush_orders(node))
-            with (self.folder / f"node-{node}.log").open("a") as log:
-                process = subprocess.Popen(
-                    [*self.confinement(), self.options.quire, "node", "--id", str(node),
-                     "--data", self.folder / f"node-{node}", "--host", self.host(node), "--port", str(self.port(node)),
-                     "--controllers", founders, *self.settings()], stdout=log, stderr=log, env=os.environ | java)
-            (self.folder / f"node-{node}.pid").write_text(str(process.pid))
-        for node in self.nodes():
-            until(f"node {node} to be ready", lambda: self.ask(node, "/health/ready"))
+    """The HTTP port still answers all but the front door, so that the node can be watched."""
+    return [f"ip saddr {CLIENTS} ip daddr {host} tcp dport {port}", f"ip saddr {host} tcp sport {port}",
+            *both_ways(host, DOOR_SOURCE)]

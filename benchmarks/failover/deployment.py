@@ -1,0 +1,91 @@
+"""A local cluster laid out like a real one: each node has its own address, and there may be zones and a front door."""
+import os
+import subprocess
+from pathlib import Path
+
+from .cluster import Cluster, until
+
+ROOT = Path(__file__).resolve().parents[2]
+TEST_RESOURCES = ROOT / "quire-system-tests/src/main/resources/quire/system/faults"
+DOOR_SOURCE = "127.0.0.2"
+ESTABLISHED, LISTENING = "01", "0A"
+
+
+class Deployment(Cluster):
+    def __init__(self, options, size):
+        super().__init__(options, size)
+        self.founders = ",".join(f"{node}@{self.address(node)}" for node in range(1, 6 if size >= 5 else 4))
+        self.door_port = self.port(options.nodes + 1)
+        self.release = options.quire
+        self.processes = {}
+        self.door = None
+        self.preload = {"LD_PRELOAD": str(hook_library())} if "sick-disk" in options.event else {}
+
+    def __exit__(self, *_):
+        if self.door:
+            self.door.terminate()
+            self.door.wait()
+        super().__exit__()
+
+    def host(self, node):
+        return f"127.0.1.{node}"
+
+    def zone(self, node):
+        return node % self.options.zones
+
+    def client_bootstrap(self):
+        return ",".join(f"127.0.0.1:{self.door_port + node}" for node in (1, 2, 3)) if self.door else self.bootstrap
+
+    def flush_orders(self, node):
+        """While this file exists, each of the node's flushes takes the milliseconds that it names."""
+        return self.folder / f"flush-orders-{node}"
+
+    def start(self, node):
+        settings = self.settings()
+        if self.options.zones > 1:
+            settings += ["--set", f"rack=zone{self.zone(node)}"]
+        if self.options.front_door:
+            settings += ["--set", f"front.door=127.0.0.1:{self.door_port}", "--set", f"front.door.proxies={DOOR_SOURCE}"]
+        cores = max(2, len(os.sched_getaffinity(0)) // self.size)
+        java = {"JAVA_OPTS": f"-XX:ActiveProcessorCount={cores} {os.environ.get('JAVA_OPTS', '')}",
+                "FLUSH_HOOK_FILE": str(self.flush_orders(node))}
+        with (self.folder / f"node-{node}.log").open("a") as log:
+            self.processes[node] = subprocess.Popen(
+                [*self.confinement(), self.release, "node", "--id", str(node), "--data", self.folder / f"node-{node}",
+                 "--host", self.host(node), "--port", str(self.port(node)), "--controllers", self.founders, *settings],
+                stdout=log, stderr=log, env=os.environ | java | self.preload)
+        (self.folder / f"node-{node}.pid").write_text(str(self.processes[node].pid))
+
+    def stop(self, node, number):
+        self.processes[node].send_signal(number)
+        self.processes[node].wait()
+
+    def await_ready(self, node):
+        until(f"node {node} to be ready", lambda: self.ask(node, "/health/ready"))
+
+    def grow(self, size):
+        self.size = size
+        for node in self.nodes():
+            if node not in self.processes:
+                self.start(node)
+        for node in self.nodes():
+            self.await_ready(node)
+        if self.options.front_door and not self.door:
+            with (self.folder / "front-door.log").open("w") as log:
+                self.door = subprocess.Popen(
+                    [self.options.quire, "door", "run", "--dir", self.folder, "--listen", f"127.0.0.1:{self.door_port}",
+                     "--source", DOOR_SOURCE, "--bootstrap", self.bootstrap], stdout=log, stderr=log)
+            until("the front door", lambda: len(self.door_sockets(LISTENING)) >= size)
+
+    def door_sockets(self, state=ESTABLISHED):
+        """The two ends of each."""
+        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+        return {(row[1], row[2]) for row in rows
+                if row[3] == state and int(row[1][-4:], 16) - self.door_port in self.nodes()}
+
+
+def hook_library():
+    library = ROOT / "target/flush-hook.so"
+    library.parent.mkdir(exist_ok=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, TEST_RESOURCES / "flush-hook.c", "-ldl"], check=True)
+    return library
