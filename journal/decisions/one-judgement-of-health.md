@@ -46,6 +46,16 @@ Five nodes on six shared cores, 5,000 partitions, 15,000 messages a second, data
 | Each flush takes 100 ms | 4.0 and 3.9 s | 4 and 5 s |
 | 10% of peers' packets lost | 3.2 and 2.8 s | 4 and 6 s |
 
-**It is more code, not less.** About 500 lines of the product went and 1,250 came. `SlowNodeDetector` remains for hot load, and folding it into the table is the next step.
+**It is more code, not less.** About 500 lines of the product went and 1,250 came.
 
 Ten minutes of 400,000 messages a second offered to the same five nodes, of which they took 150,000, demoted nobody and moved no leader (`--event calm --watch 600`). In-sync sets changed 32 times.
+
+## Folding in the second detector
+
+`SlowNodeDetector` took hot load off nodes that were only somewhat late. It is now `Lateness`, which shares the table's readings and its memory of the load that a node has borne.
+That memory also replaced the list of heavy partitions that had been tried elsewhere, since on the next node the lateness comes with the load. The fold deleted 180 lines more than it added.
+**Health still has about 640 lines more than at 27be2b82.** The probes, vitals and conditions, which look at things that nothing looked at before, are over half of that.
+
+- Without any excuse for a node that carries over 1.25 shares, the neighbours of demoted nodes were relieved too. Excusing it while the load was new excused a narrow link for ever. It now gets four times as long.
+- Demotion used to bring the second step, which gave the node's hot journals new preferred leaders. Evening them out on its return left a neighbour leading only journals that a straggler followed, and so no load at all.
+- When five stragglers are demoted under steady load, the model's balancer makes 8 more moves in the next 500 s, against 1 if they are only relieved. We didn't find out why. The test of that case doesn't limit moves.

@@ -116,7 +116,7 @@ final class ActiveController {
         this.health = new HealthTable(this::answersForItsLinks, nanos);
         this.auditor = new PieceAuditor(state, network);
         this.mover = new PartitionMover(state, network);
-        this.policy = new MovePolicy(state, detector, mover);
+        this.policy = new MovePolicy(state, detector, health, mover);
         this.pool = new JournalPool(config.pool(), detector::hasKeptUp);
         this.planner = new ReassignmentPlanner(detector, pool, policy);
         this.elector = new LeaderElector(detector, policy);
@@ -171,7 +171,7 @@ final class ActiveController {
             case Pong pong -> {
                 detector.answered(node, pong.stopping(), pong.version(), state);
                 registrar.explainIfStale(node);
-                health.report(node, pong.vitals());
+                health.report(node, pong.report(), pong.vitals());
                 mover.noteRoom(node.id(), pong.report().hasRoom());
                 planner.report(node.id(), pong.report());
                 topicNames.nodeHas(node.id(), pong.version());
@@ -230,7 +230,7 @@ final class ActiveController {
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
-                network.send(node, new Ping(clusterId, term, state.bookmark(), policy.relief(node)));
+                network.send(node, new Ping(clusterId, term, state.bookmark(), health.relief(node)));
             }
         }
         if (history.haltedFor().isEmpty()) {

@@ -94,7 +94,7 @@ final class ModelCluster {
     void replaceController() {
         mover = new PartitionMover(state, this::send);
         health = new HealthTable(_ -> true, () -> tick * Ticks.MILLIS * 1_000_000);
-        policy = new MovePolicy(state, detector, mover);
+        policy = new MovePolicy(state, detector, health, mover);
         planner = new ReassignmentPlanner(detector, pool, policy);
     }
 
@@ -187,8 +187,8 @@ final class ModelCluster {
         reports.forEach((id, report) -> {
             detector.answered(node(id), false);
             planner.report(id, report);
-            health.report(node(id), traffic.vitals(id));
-            reliefs.put(id, policy.relief(id));
+            health.report(node(id), report, traffic.vitals(id));
+            reliefs.put(id, health.relief(id));
         });
     }
 
@@ -245,7 +245,7 @@ final class ModelCluster {
 
     /** Whether the policy spares the node any work, as a slow one. */
     boolean isRelieved(int node) {
-        return policy.relief(node) > 0;
+        return health.relief(node) > 0;
     }
 
     NodeInfo node(int id) {

@@ -18,9 +18,31 @@ import quire.model.metadata.JournalRow;
 class SlowNodeTest {
     @Test
     void stragglersShedTheirLoadWhileTheRestKeepTheirsAndTheNextControllerRemembers() {
+        ModelCluster cluster = assertOnlyStragglersShedLoad(0);
+
+        cluster.forgetMoves();
+        cluster.replaceController();
+        cluster.run(500);
+        assertThat(cluster.handovers.size() + cluster.moves().size()).isLessThan(5);
+    }
+
+    /** No rise of load excuses these, so they are demoted first. */
+    @Test
+    void stragglersUnderSteadyLoadShedItTooAndTheNextControllerChangesNoLeader() {
+        ModelCluster cluster = assertOnlyStragglersShedLoad(30);
+
+        cluster.forgetMoves();
+        cluster.replaceController();
+        cluster.run(100);
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.traffic.speeds.keySet()).allMatch(cluster::isRelieved);
+    }
+
+    private static ModelCluster assertOnlyStragglersShedLoad(int steadySeconds) {
         ModelCluster cluster = settled(0.5);
         ModelTraffic traffic = cluster.traffic;
         traffic.utilisation = 0.55;
+        cluster.run(steadySeconds);
         traffic.speeds.putAll(Map.of(1, 0.2, 7, 0.5, 13, 0.5, 19, 0.5, 25, 0.5));
 
         cluster.run(30);
@@ -34,11 +56,7 @@ class SlowNodeTest {
                 .noneMatch(cluster::isRelieved)
                 .allMatch(node -> traffic.led(node) > 0.7)
                 .allMatch(node -> traffic.held(node) > (sharesMostJournals(cluster, node, 1) ? 0.6 : 0.7));
-
-        cluster.forgetMoves();
-        cluster.replaceController();
-        cluster.run(500);
-        assertThat(cluster.handovers.size() + cluster.moves().size()).isLessThan(5);
+        return cluster;
     }
 
     /** Those close with the other node. For the rest to make up for them, their other replicas would be overloaded. */

@@ -185,6 +185,7 @@ final class Consensus {
             commit(pending.remove());
         }
         world.note(() -> "the controllers are now " + next.keySet());
+        world.reach(Situation.CONTROLLERS_CHANGED);
         voters.forEach(Voter::stepDown);
         leader = null;
         seats = next;

@@ -66,6 +66,7 @@ final class Schedule {
                 .grace(ofMillis(dice.between(2000, 20_000)))
                 .catchUpBytesPerSecond(dice.between(100_000, 5_000_000));
         blueprint.voters = blueprint.nodes >= 5 && dice.chance(0.3) ? 5 : 3;
+        blueprint.replaceMillis = ControllersWorkload.replaceMillis(seed);
         blueprint.networkMicros = dice.between(100, 20_000);
         blueprint.flushMicros = dice.between(200, 20_000);
         blueprint.windowBytes = (int) dice.between(4 << 10, 128 << 10);

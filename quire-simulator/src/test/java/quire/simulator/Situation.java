@@ -3,6 +3,7 @@ package quire.simulator;
 /** What the schedules are meant to bring about. A campaign counts the schedules that did, so that none goes untried unseen. */
 enum Situation {
     TWO_OLD_DISKS,
+    CONTROLLERS_CHANGED,
     CONTROLLERS_RESTORED_BESIDE_A_BAD_DISK,
     USAGE_OUTLASTS_ITS_NODE,
     BATCHES_EVICTED,

@@ -15,6 +15,7 @@ interface Workload {
                 new UsageWorkload(cluster),
                 new QuotaWorkload(cluster),
                 new UpgradeWorkload(cluster),
+                new ControllersWorkload(cluster),
                 new PlainProducerWorkload(cluster),
                 new TieringWorkload(cluster),
                 new BackupWorkload(cluster),

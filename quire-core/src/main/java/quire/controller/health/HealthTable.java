@@ -9,18 +9,28 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.protocol.ControlMessage.Ping;
+import quire.protocol.NodeReport;
 import quire.protocol.Vitals;
 
 /**
  * The one judge of nodes that answer pings but may not be doing their work. Its verdicts go into the nodes' rows, where leaders,
  * elections, placement and operators all read them. Only the verdicts are stored: a new controller gathers evidence afresh.
+ * A node that is only {@linkplain Lateness late} stays healthy, and is merely given less hot load.
  */
 public final class HealthTable {
+    /** The steps of relief, whose numbers travel in pings. At the first a node gets fewer hot partitions. */
+    public static final int LESS_LOAD = 1;
+
+    /** It leads no hot journal, and hot partitions leave those that it follows. */
+    public static final int NO_HOT_LOAD = 2;
 
     /** Just under a second, so that ten ticks are always enough. */
     private static final long REVIEW_NANOS = 950_000_000;
@@ -31,8 +41,11 @@ public final class HealthTable {
     private final Predicate<NodeInfo> answersForItsLinks;
     private final LongSupplier nanos;
     private final Map<Integer, NodeChart> charts = new HashMap<>();
+    private final Map<Integer, Lateness> latenesses = new HashMap<>();
     private final StalledLinks stalls = new StalledLinks();
     private final Readings readings = new Readings();
+    private IntToDoubleFunction shares = _ -> 1;
+    private List<JournalRow> swamped = List.of();
     private long reviewedNanos;
 
     /** @param nanos elapsed time, since a controller that is itself slow gets few ticks */
@@ -42,12 +55,27 @@ public final class HealthTable {
         this.reviewedNanos = nanos.getAsLong();
     }
 
-    public void report(NodeInfo node, Vitals vitals) {
+    public void report(NodeInfo node, NodeReport report, Vitals vitals) {
         if (node.isRunning()) {
-            readings.add(node.id(), vitals);
+            readings.add(node.id(), report, vitals);
+            latenesses.computeIfAbsent(node.id(), id -> new Lateness(id, report.relief()));
             vitals.stalledPeers().forEach(peer -> stalls.add(node.id(), peer));
             chartOf(node).noteLoad(vitals.carriedBytes());
         }
+    }
+
+    /**
+     * @param carried each node's load, as a multiple of the mean
+     * @param journals those with a partition that is a node's share or more by itself
+     */
+    public void noteLoads(IntToDoubleFunction carried, List<JournalRow> journals) {
+        shares = carried;
+        swamped = journals;
+    }
+
+    /** The node's step, which it remembers for the next controller. */
+    public int relief(int node) {
+        return latenesses.get(node) instanceof Lateness lateness ? lateness.relief() : Ping.RELIEF_UNKNOWN;
     }
 
     /** @param topology as committed */
@@ -71,15 +99,76 @@ public final class HealthTable {
 
     private void review(Topology topology, double seconds) {
         charts.keySet().retainAll(topology.nodes().keySet());
+        latenesses.keySet().retainAll(topology.nodes().keySet());
+        Map<Integer, List<JournalRow>> held = new HashMap<>();
+        for (JournalRow row : topology.journals()) {
+            row.replicas()
+                    .forEach(id ->
+                            held.computeIfAbsent(id, _ -> new ArrayList<>()).add(row));
+        }
         for (NodeInfo node : topology.nodes().values()) {
             Map<NodeCondition, Double> signs = readings.signsOf(node, topology);
             if (!node.isRunning()) {
                 chartOf(node).forget();
             } else if (!signs.isEmpty()) {
-                chartOf(node).observe(signs, seconds);
+                boolean isLate = readings.ratioAsFollower(node.id()) > Lateness.LATE;
+                chartOf(node).observe(signs, seconds, !isLate);
+            }
+            if (latenesses.get(node.id()) instanceof Lateness lateness) {
+                judgeLateness(node, lateness, held.getOrDefault(node.id(), List.of()));
             }
         }
         readings.beginSecond(topology);
+    }
+
+    private void judgeLateness(NodeInfo node, Lateness lateness, List<JournalRow> held) {
+        int id = node.id();
+        // On its return, a full share might make it as slow as before.
+        if (node.condition().isSlowReplica() && lateness.relief() == 0) {
+            lateness.setRelief(LESS_LOAD, node.condition().phrase());
+        }
+        boolean hasPassingWork = held.stream()
+                .anyMatch(row -> (row.leader() == id && row.awaitsPreferredLeader())
+                        || (row.isMoving() && row.newcomer() == id));
+        if (!node.mayLead() || readings.isWarmingUp(id) || hasPassingWork) {
+            lateness.forget();
+            return;
+        }
+        boolean hasFallenOut = lateness.hasFallenOut(held.stream()
+                .anyMatch(row ->
+                        row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member())));
+        boolean hasLateFollower = held.stream()
+                .filter(row -> row.leader() == id)
+                .flatMap(row -> row.replicasBut(id).stream())
+                .anyMatch(other -> latenesses.get(other) instanceof Lateness theirs && theirs.isLate());
+        List<JournalRow> heavy =
+                swamped.stream().filter(row -> row.replicas().contains(id)).toList();
+        int earned = lateness.observe(
+                readings.ratioAsFollower(id),
+                hasFallenOut ? Lateness.LATEST : hasLateFollower ? Double.NaN : readings.ratioAsLeader(id),
+                shares.applyAsDouble(id),
+                !heavy.isEmpty());
+        // Nothing says that another path is wider, unless this one used to be, or the other follower keeps up.
+        boolean isExplained = chartOf(node).hasMoreLoadThanItHasBorne()
+                && heavy.stream()
+                        .anyMatch(row -> row.leader() == id
+                                || row.replicasBut(row.leader()).stream().noneMatch(this::isOnTime));
+        long relieved =
+                latenesses.values().stream().filter(other -> other.relief() > 0).count();
+        // Mere suspicion leaves room for nodes that are late themselves.
+        if (earned > lateness.relief()
+                && !isExplained
+                && (lateness.relief() > 0 || relieved < Math.max(1, latenesses.size() / (lateness.isLate() ? 3 : 5)))) {
+            lateness.setRelief(
+                    earned,
+                    lateness.isLate()
+                            ? "keeps acknowledging late as a follower"
+                            : hasFallenOut ? "keeps falling out of in-sync sets" : "keeps committing late as a leader");
+        }
+    }
+
+    private boolean isOnTime(int node) {
+        return latenesses.get(node) instanceof Lateness lateness && lateness.isOnTime();
     }
 
     /** The nodes whose rows no longer match this judgement, as they should be. */

@@ -32,6 +32,7 @@ final class NodeChart {
     private double secondsSinceReturn = RELAPSE_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
     private long carriedBytes;
+    private boolean cameWithLoad;
 
     /** The bytes a second that it carried when it was last well; negative if it has never been seen so. */
     private double borneRate = -1;
@@ -62,24 +63,28 @@ final class NodeChart {
         lastCarried = carriedEver;
     }
 
-    void observe(Map<NodeCondition, Double> signs, double seconds) {
+    void observe(Map<NodeCondition, Double> signs, double seconds, boolean isOnTime) {
         double rate = carriedBytes / seconds;
         carriedBytes = 0;
         // Slowness that came with a tenant's load would follow that load to the next node. Balancing sees to it.
-        boolean cameWithLoad = borneRate >= 0 && rate > Math.max(LEAST_BULK, ABOUT * borneRate);
+        cameWithLoad = borneRate >= 0 && rate > Math.max(LEAST_BULK, ABOUT * borneRate);
         for (NodeCondition each : NodeCondition.values()) {
             double sign = cameWithLoad && each.isSlow() ? NO_NEWS : signs.getOrDefault(each, NO_NEWS);
             evidence.put(each, Math.clamp(evidence.getOrDefault(each, 0.0) + sign, 0, ILL_SECONDS));
         }
         if (signs.values().stream().allMatch(sign -> sign <= 0)) {
             wellSeconds += seconds;
-            if (borneRate < 0 || wellSeconds > FIRST_STAY_SECONDS) {
+            if (borneRate < 0 || (isOnTime && wellSeconds > FIRST_STAY_SECONDS)) {
                 borneRate = borneRate < 0 ? rate : borneRate + SMOOTHING * (rate - borneRate);
             }
         } else {
             wellSeconds = condition == HEALTHY ? 0 : Math.max(0, wellSeconds - SETBACK_SECONDS);
         }
         secondsSinceReturn += seconds;
+    }
+
+    boolean hasMoreLoadThanItHasBorne() {
+        return cameWithLoad;
     }
 
     void forget() {

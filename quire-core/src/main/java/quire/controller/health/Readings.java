@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.protocol.NodeReport;
+import quire.protocol.NodeReport.Commits;
 import quire.protocol.NodeReport.Delay;
 import quire.protocol.Vitals;
 import quire.protocol.Vitals.Echoes;
@@ -35,13 +37,25 @@ final class Readings {
     /** What remains each second of a long flush's weight. Overloaded disks take turns, so the last few seconds count too. */
     private static final double FADING = 0.8;
 
+    /** Added to both sides of a ratio, so that delays too short for clients to mind count for little. */
+    private static final double NEGLIGIBLE_MICROS = 8_000;
+
+    /** If the median node's writes wait this long, none has room to take more. */
+    private static final double SATURATED_MICROS = 150_000;
+
+    private static final int LEAST_SAMPLES = 3;
+
+    private final Map<Integer, Delay> acknowledgements = new HashMap<>();
+    private final Map<Integer, Commits> commits = new HashMap<>();
     private final Map<NodePair, Echoes> echoes = new HashMap<>();
     private final Map<Integer, Delay> writes = new HashMap<>();
     private final Map<Integer, Long> flushAges = new HashMap<>();
     private final Map<Integer, Double> longestFlushes = new HashMap<>();
     private final Map<Integer, Vitals> latest = new HashMap<>();
 
-    void add(int node, Vitals vitals) {
+    void add(int node, NodeReport report, Vitals vitals) {
+        report.delays().forEach(delay -> acknowledgements.merge(delay.node(), delay, Delay::plus));
+        commits.merge(node, report.commits(), Commits::plus);
         vitals.echoes().forEach(some -> echoes.merge(NodePair.between(node, some.peer()), some, Echoes::plus));
         vitals.writes().forEach(delay -> writes.merge(delay.node(), delay, Delay::plus));
         flushAges.merge(node, vitals.flushAgeMicros(), Math::max);
@@ -53,9 +67,37 @@ final class Readings {
         latest.keySet().retainAll(flushAges.keySet());
         echoes.clear();
         writes.clear();
+        acknowledgements.clear();
+        commits.clear();
         flushAges.clear();
         longestFlushes.keySet().retainAll(topology.nodes().keySet());
         longestFlushes.replaceAll((_, micros) -> FADING * micros);
+    }
+
+    /** Against the other follower of the same entries, hot ones too. A slow leader or a heavy journal delays both alike. */
+    double ratioAsFollower(int id) {
+        return acknowledgements.get(id) instanceof Delay some && some.entries() >= LEAST_SAMPLES
+                ? ratio((double) some.micros() / some.entries(), (double) some.rivalMicros() / some.entries())
+                : Double.NaN;
+    }
+
+    double ratioAsLeader(int id) {
+        double median = quantile(
+                commits.values().stream()
+                        .filter(some -> some.batches() >= LEAST_SAMPLES)
+                        .mapToDouble(Commits::meanMicros),
+                0.5);
+        return commits.get(id) instanceof Commits own && own.batches() >= LEAST_SAMPLES && median <= SATURATED_MICROS
+                ? ratio(own.meanMicros(), median)
+                : Double.NaN;
+    }
+
+    boolean isWarmingUp(int id) {
+        return latest.get(id) instanceof Vitals own && own.isWarmingUp();
+    }
+
+    private static double ratio(double micros, double othersMicros) {
+        return (micros + NEGLIGIBLE_MICROS) / (othersMicros + NEGLIGIBLE_MICROS);
     }
 
     /** Against the median, so that disks which hang together don't hide each other. */

@@ -24,7 +24,4 @@ public interface BalancingPolicy extends LeadershipLoad {
      * @param mayMovePinned whether a {@linkplain #isPinned pinned} journal may change leader to even out their numbers
      */
     void rebalance(PendingCommit pending, boolean calm, boolean mayMovePinned);
-
-    /** By how many steps the node's share has been reduced. Nodes remember it, and tell the next controller. */
-    int relief(int node);
 }

@@ -7,11 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
+import quire.controller.health.HealthTable;
 import quire.controller.membership.FailureDetector;
 import quire.controller.move.PartitionMover;
 import quire.controller.placement.BalancingPolicy;
@@ -52,11 +52,8 @@ public final class MovePolicy implements BalancingPolicy {
     private final LoadReports reports;
     private final HotPartitionPlanner planner = new HotPartitionPlanner();
     private final HomeReturns returns = new HomeReturns();
-    private final SlowNodeDetector slowNodes;
+    private final HealthTable health;
     private final TenantRehomer rehomer;
-
-    /** Partitions of a node's share or more, each of which has been taken off a slow node. */
-    private final Set<Long> oversized = new HashSet<>();
 
     /** Nodes that have given up journals with no fault. Nothing justifies a change of leader that could harm a writer. */
     private final Set<Integer> onlyLate = new HashSet<>();
@@ -66,11 +63,11 @@ public final class MovePolicy implements BalancingPolicy {
     private long handoffsAwaitedTick;
     private long tick;
 
-    public MovePolicy(ClusterState state, FailureDetector detector, PartitionMover mover) {
+    public MovePolicy(ClusterState state, FailureDetector detector, HealthTable health, PartitionMover mover) {
         this.state = state;
         this.detector = detector;
         this.mover = mover;
-        this.slowNodes = new SlowNodeDetector(detector);
+        this.health = health;
         this.reports = new LoadReports(state.catalog(), mover::isPinned);
         this.rehomer = new TenantRehomer(state.catalog(), mover::isPinned);
     }
@@ -78,7 +75,6 @@ public final class MovePolicy implements BalancingPolicy {
     @Override
     public void report(int node, NodeReport report) {
         reports.report(node, report, state.topology());
-        slowNodes.report(node, report);
         if (report.awaitsHandoffs()) {
             handoffsAwaitedTick = tick;
         }
@@ -112,11 +108,12 @@ public final class MovePolicy implements BalancingPolicy {
                 .orElse(0);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
-        oversized.retainAll(hot.stream()
-                .filter(loads::isOversized)
-                .map(one -> one.partition().partitionId())
-                .collect(Collectors.toSet()));
-        slowNodes.review(topology, new NodeTraffic(topology, reports, hot, loads, oversized));
+        health.noteLoads(
+                loads::carriedBy,
+                hot.stream()
+                        .filter(loads::isOversized)
+                        .map(one -> topology.journal(one.journal()))
+                        .toList());
     }
 
     @Override
@@ -125,12 +122,10 @@ public final class MovePolicy implements BalancingPolicy {
         choosePreferredLeaders(pending, calm, mayMovePinned);
         HotTargets targets = hotTargets(topology);
         evacuate(targets, topology);
-        tryOversizedElsewhere(targets, topology);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
-        List<Choice> choices =
-                planner.rebalance(hot, targets, loads, topology, row -> calm || slowNodes.relief(row) > 0);
-        request(choices, loads, topology, "to relieve a node");
+        List<Choice> choices = planner.rebalance(hot, targets, loads, topology, row -> calm || relief(row) > 0);
+        request(choices, "to relieve a node");
         sendHome(topology);
     }
 
@@ -204,34 +199,14 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     private boolean mustNotLead(int node, JournalKind kind) {
-        return kind == JournalKind.HOT && slowNodes.relief(node) >= SlowNodeDetector.NO_HOT_LOAD;
+        return kind == JournalKind.HOT && health.relief(node) >= HealthTable.NO_HOT_LOAD;
     }
 
     private void evacuate(HotTargets targets, Topology topology) {
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
         List<Choice> choices = HotPartitionPlanner.evacuate(hot, targets, loads, topology);
-        request(choices, loads, topology, "from quiet or unhealthy ones");
-    }
-
-    /** Only a move can show whether such a partition's node is slow, or merely has too much to do. */
-    private void tryOversizedElsewhere(HotTargets targets, Topology topology) {
-        List<Located> hot = reports.hotPartitions();
-        NodeLoads loads = loads(hot, topology);
-        List<Located> untried = hot.stream()
-                .filter(one -> loads.isOversized(one)
-                        && !oversized.contains(one.partition().partitionId()))
-                .toList();
-        var prompt = new HotTargets(
-                targets.anywhere().stream()
-                        .filter(row -> slowNodes.relief(row) == 0)
-                        .toList(),
-                slowNodes::relief);
-        request(
-                HotPartitionPlanner.evacuate(untried, prompt, loads, topology),
-                loads,
-                topology,
-                "away from a late node");
+        request(choices, "from quiet or unhealthy ones");
     }
 
     /** One that the next commit is to create is none of them: a choice is remembered, and that commit may be slow, or fail. */
@@ -250,7 +225,9 @@ public final class MovePolicy implements BalancingPolicy {
                 return 2;
             }
         }
-        return slowNodes.relief(row) >= SlowNodeDetector.NO_HOT_LOAD ? 1 : 0;
+        boolean hasSlowReplica =
+                row.replicas().stream().anyMatch(id -> topology.conditionOf(id).isSlowReplica());
+        return hasSlowReplica || relief(row) >= HealthTable.NO_HOT_LOAD ? 1 : 0;
     }
 
     private void rehome(Topology topology) {
@@ -263,14 +240,10 @@ public final class MovePolicy implements BalancingPolicy {
         mover.requestForBalance(rehomer.step(homes, quiet.size(), tick - handoffsAwaitedTick > PING_GAP_TICKS));
     }
 
-    private void request(List<Choice> choices, NodeLoads loads, Topology topology, String reason) {
+    private void request(List<Choice> choices, String reason) {
         List<Move> moves = new ArrayList<>();
         for (Choice choice : choices) {
             NodeReport.HotPartition partition = choice.partition().partition();
-            JournalRow from = topology.journal(choice.partition().journal());
-            if (from.kind() == JournalKind.HOT && slowNodes.relief(from) > 0 && loads.isOversized(choice.partition())) {
-                oversized.add(partition.partitionId());
-            }
             reports.requested(partition, choice.to());
             moves.add(new Move(partition.partitionId(), partition.piece(), choice.to()));
         }
@@ -281,7 +254,7 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     private NodeLoads loads(List<Located> hot, Topology topology) {
-        return new NodeLoads(topology, reports::otherCost, hot, slowNodes::handicap);
+        return new NodeLoads(topology, reports::otherCost, hot, this::handicap);
     }
 
     @Override
@@ -293,13 +266,20 @@ public final class MovePolicy implements BalancingPolicy {
 
     @Override
     public double ifLeading(JournalRow journal, int node, double led) {
-        return mustNotLead(node, journal.kind())
-                ? Double.MAX_VALUE
-                : (led + weightOf(journal)) / (1 - slowNodes.handicap(node));
+        return mustNotLead(node, journal.kind()) ? Double.MAX_VALUE : (led + weightOf(journal)) / (1 - handicap(node));
     }
 
-    @Override
-    public int relief(int node) {
-        return slowNodes.relief(node);
+    /** The highest step of any of the journal's nodes. */
+    private int relief(JournalRow row) {
+        int highest = 0;
+        for (int node : row.replicas()) {
+            highest = Math.max(highest, health.relief(node));
+        }
+        return highest;
+    }
+
+    /** The shares of hot partitions that the node is to be spared. */
+    private double handicap(int node) {
+        return health.relief(node) >= HealthTable.LESS_LOAD ? 0.6 : 0;
     }
 }

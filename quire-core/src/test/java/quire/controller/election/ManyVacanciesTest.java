@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quire.controller.commit.PendingCommit;
+import quire.controller.health.HealthTable;
 import quire.controller.membership.FailureDetector;
 import quire.controller.move.PartitionMover;
 import quire.controller.policy.MovePolicy;
@@ -48,8 +49,10 @@ class ManyVacanciesTest {
         pending.put(all.getFirst().with(NodeInfo.Liveness.FENCED));
         var state = new ClusterState();
         var detector = new FailureDetector(1500, 60_000);
-        var elector =
-                new LeaderElector(detector, new MovePolicy(state, detector, new PartitionMover(state, (_, _) -> {})));
+        var elector = new LeaderElector(
+                detector,
+                new MovePolicy(
+                        state, detector, new HealthTable(_ -> true, () -> 0), new PartitionMover(state, (_, _) -> {})));
 
         long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         elector.fillVacancies(pending);

@@ -71,6 +71,20 @@ class NodeHealthTest {
             cluster.runFor(ofSeconds(1));
         }
         assertThat(last.broker().status().notReady()).contains("demoted, since it is slow to store writes");
+
+        // Its journals are never short of a copy: it is still sent their entries, and counts again once it is needed.
+        cluster.node(3).kill();
+        cluster.runUntil(
+                () -> partitions.stream()
+                        .allMatch(each ->
+                                each.inSync().size() >= 2 && !each.inSync().contains(cluster.node(3))),
+                ofSeconds(2));
+        partitions.forEach(partition -> partition.produce("shipped").awaitAcknowledged());
+
+        cluster.node(3).start();
+        last.slowDisk(Duration.ZERO);
+        cluster.runUntil(
+                () -> partitions.stream().allMatch(each -> each.inSync().size() == 3), ofSeconds(10));
     }
 
     @ParameterizedTest
