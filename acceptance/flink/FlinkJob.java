@@ -20,7 +20,7 @@ public class FlinkJob {
         exitAfter(() -> {
             Tenant me = Tenant.from("MY_LOGIN");
             String ports = System.getenv("SPARE_PORTS");
-            String in = me.create("trips", 2), out = me.create("fares", 2);
+            String job = args[0], in = me.create("trips-" + job, 2), out = me.create("fares-" + job, 2);
             me.send(in, numbered("trip", 100));
             var login = new Properties();
             login.putAll(me.login());
@@ -29,10 +29,10 @@ public class FlinkJob {
                     "taskmanager.host", "127.0.0.1", "rest.address", "127.0.0.1", "rest.bind-address", "127.0.0.1",
                     "rest.bind-port", ports, "blob.server.port", ports)));
             flink.enableCheckpointing(1000);
-            var source = KafkaSource.<String>builder().setProperties(login).setTopics(in).setGroupId("flink")
+            var source = KafkaSource.<String>builder().setProperties(login).setTopics(in).setGroupId("flink-" + job)
                     .setBounded(OffsetsInitializer.latest()).setValueOnlyDeserializer(new SimpleStringSchema()).build();
-            var sink = KafkaSink.<String>builder().setKafkaProducerConfig(login)
-                    .setDeliveryGuarantee(DeliveryGuarantee.AT_LEAST_ONCE)
+            var sink = KafkaSink.<String>builder().setKafkaProducerConfig(login).setProperty("transaction.timeout.ms", "60000")
+                    .setDeliveryGuarantee(DeliveryGuarantee.valueOf(job)).setTransactionalIdPrefix("flink-" + job)
                     .setRecordSerializer(KafkaRecordSerializationSchema.builder().setTopic(out)
                             .setValueSerializationSchema(new SimpleStringSchema()).build()).build();
             flink.fromSource(source, WatermarkStrategy.noWatermarks(), "trips").map(trip -> trip.toUpperCase()).sinkTo(sink);

@@ -11,6 +11,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.*;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApplicationRecoverableException;
 import org.apache.kafka.common.errors.*;
 import org.apache.kafka.common.quota.*;
 import org.apache.kafka.common.resource.*;
@@ -107,6 +108,52 @@ public class Clients {
             producer.send(new ProducerRecord<>(topic, 0, before - 3_600_000, "sensor", "with a slow clock")).get();
         }
         check(me.records(topic).getFirst().timestamp() >= before - 1000, "the message kept its producer's time");
+    }
+
+    static void transactions() throws Exception {
+        var topics = List.of(me.create("debits", 2), me.create("credits", 2));
+        try (var producer = me.producer("transactional.id", "transfers")) {
+            producer.initTransactions();
+            for (String transfer : List.of("first", "aborted", "second")) {
+                producer.beginTransaction();
+                for (String topic : topics) producer.send(new ProducerRecord<>(topic, transfer, transfer)).get();
+                check(!me.values(topics.getFirst()).contains(transfer), "an open transaction was shown");
+                if (transfer.equals("aborted")) producer.abortTransaction();
+                else producer.commitTransaction();
+            }
+        }
+        for (String topic : topics) {
+            await("the commit", () -> me.values(topic).contains("second"));
+            same(List.of("first", "second"), me.values(topic), topic);
+        }
+    }
+
+    /** An instance hangs in its second transaction. Its successor fences it, and nothing is lost or doubled. */
+    static void exactlyOnce() throws Exception {
+        String in = me.create("carts", 1), out = me.create("checkouts", 2);
+        me.send(in, numbered("cart", 100));
+        var zombie = me.producer("transactional.id", "checkout-0");
+        for (var producer : List.of(zombie, me.producer("transactional.id", "checkout-0", "client.id", "successor"))) {
+            producer.initTransactions();
+            try (var consumer = me.consumer("group.id", "checkout", "isolation.level", "read_committed", "max.poll.records", 10)) {
+                consumer.subscribe(List.of(in));
+                await("the carts", () -> {
+                    var carts = consumer.poll(POLL);
+                    if (carts.isEmpty()) return false;
+                    long position = consumer.position(new TopicPartition(in, 0));
+                    producer.beginTransaction();
+                    carts.forEach(r -> producer.send(new ProducerRecord<>(out, r.key(), r.value().toUpperCase())));
+                    producer.sendOffsetsToTransaction(carts.nextOffsets(), consumer.groupMetadata());
+                    producer.flush();
+                    if (producer == zombie && position > 10) return true;
+                    producer.commitTransaction();
+                    return position == 100;
+                });
+            }
+        }
+        check(refused(ApplicationRecoverableException.class, zombie::commitTransaction), "the old instance wasn't fenced");
+        await("the last commit", () -> me.values(out).size() >= 100);
+        same(numbered("CART", 100), me.values(out), "checkouts");
     }
 
     /** What a schema registry does with its store. Compaction must override retention.ms. */

@@ -30,7 +30,7 @@ public class Streams {
                 case "repartition" -> shout(s -> s.selectKey((key, value) -> value).repartition());
                 case "window" -> shout(s -> s.groupByKey().windowedBy(TimeWindows.ofSizeWithNoGrace(Duration.ofDays(1)))
                         .reduce((old, latest) -> latest).toStream((window, value) -> window.key()));
-                case "table" -> count();
+                case "table", "eos" -> count();
                 default -> throw new IllegalArgumentException(application);
             }
         });
@@ -58,6 +58,7 @@ public class Streams {
         steps.apply(builder.stream(in)).to(out);
         String serde = Serdes.StringSerde.class.getName();
         var streams = new KafkaStreams(builder.build(), new StreamsConfig(me.settings("application.id", application + "-app",
+                "processing.guarantee", application.equals("eos") ? "exactly_once_v2" : "at_least_once",
                 "default.key.serde", serde, "default.value.serde", serde,
                 "state.dir", Files.createTempDirectory(Path.of("."), "state"), "commit.interval.ms", 200,
                 "statestore.cache.max.bytes", 0, "session.timeout.ms", 6000, "heartbeat.interval.ms", 1000)));

@@ -45,10 +45,17 @@ async function consume() {
   if (!impatient) await run(consumer)
 }
 
+// As in client.py.
 async function transact() {
   const producer = new Kafka(config).producer({ ...producerConfig, transactionalId: topic })
   await producer.connect()
-  await producer.transaction()
+  for (let number = 1; number <= 4; number++) {
+    const transaction = await producer.transaction()
+    await transaction.send({ topic, messages: [{ value: `${number}` }] })
+    await transaction.sendOffsets({ consumerGroupId: topic, topics: [{ topic, partitions: [{ partition: 0, offset: `${number}` }] }] })
+    await (number % 2 ? transaction.commit() : transaction.abort())
+  }
+  await producer.disconnect()
 }
 
 ;({ produce, consume, transact })[verb]().catch(error => {

@@ -2,7 +2,7 @@
 import signal
 import sys
 
-from confluent_kafka import Consumer, KafkaException, Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 verb, topic, *pairs = sys.argv[1:]
 settings = dict(pair.split("=", 1) for pair in pairs)
@@ -36,7 +36,16 @@ def consume():
 
 
 def transact():
-    Producer({**settings, "transactional.id": topic}).init_transactions(60)
+    """Writes 1 to 4 in a transaction each, with the same number as the group's offset, and commits the odd ones."""
+    producer = Producer({**settings, "transactional.id": topic})
+    group = Consumer({**settings, "group.id": topic}).consumer_group_metadata()
+    producer.init_transactions(60)
+    for number in range(1, 5):
+        producer.begin_transaction()
+        producer.produce(topic, str(number))
+        producer.flush()
+        producer.send_offsets_to_transaction([TopicPartition(topic, 0, number)], group, 60)
+        (producer.commit_transaction if number % 2 else producer.abort_transaction)(60)
 
 
 {"produce": produce, "consume": consume, "transact": transact}[verb]()

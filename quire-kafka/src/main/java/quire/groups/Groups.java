@@ -17,11 +17,14 @@ import quire.groups.api.OffsetDeleteApi;
 import quire.groups.api.OffsetFetchApi;
 import quire.groups.api.ShardListings;
 import quire.groups.api.ShareOffsetApis;
+import quire.groups.api.TransactionAdminApis;
+import quire.groups.api.TransactionalOffsetApis;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.FrontDoor;
 import quire.kafka.ThreadProgress;
+import quire.kafka.api.transaction.TransactionApis;
 import quire.kafka.cluster.UnadvertisedBrokers;
 import quire.kafka.screen.MemberTables;
 import quire.kafka.spec.ApiSpec;
@@ -57,13 +60,17 @@ public final class Groups implements AutoCloseable {
                             default -> listings.answer(in);
                         },
                         coordinator.worker()));
+        var commits = new OffsetCommitApi(broker, coordinator);
         specs = Stream.of(
                         List.of(
                                 new FindCoordinatorApi(broker, frontDoor).spec(),
-                                new OffsetCommitApi(broker, coordinator).spec(),
+                                commits.spec(),
                                 new OffsetFetchApi(broker, coordinator).spec(),
                                 new OffsetDeleteApi(broker, coordinator).spec()),
                         new MembershipApis(broker, coordinator).specs(),
+                        new TransactionApis(broker).specs(),
+                        new TransactionalOffsetApis(broker, coordinator, commits).specs(),
+                        new TransactionAdminApis(broker).specs(),
                         new ShareOffsetApis(broker, coordinator).specs(),
                         new GroupAdminApis(
                                         coordinator, new CompleteListing(broker, listings, shares, nanoClock), broker)

@@ -216,15 +216,15 @@ class GroupProtocolsTest {
     }
 
     @Test
-    void listingGroupsOrAskingForTransactionsCreatesNothing() {
+    void listingGroupsOrAskingForAShareCoordinatorCreatesNothing() {
         try (GroupsFixture unused = new GroupsFixture()) {
             assertThat(unused.<ListGroupsResponseData>ask(new ListGroupsRequestData(), 4)
                             .groups())
                     .isEmpty();
             FindCoordinatorResponseData refused = unused.ask(
-                    new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("txn"), 2);
+                    new FindCoordinatorRequestData().setKeyType((byte) 2).setKey("queue"), 2);
 
-            assertThat(refused.errorMessage()).contains("does not support transactions");
+            assertThat(refused.errorMessage()).contains("has no share coordinator");
             assertThat(unused.broker.cluster().catalog().topic(InternalTopics.GROUPS))
                     .isNull();
         }

@@ -248,7 +248,7 @@ final class GroupsFixture implements AutoCloseable {
                 .startOffset(topic(InternalTopics.GROUPS).partitionId(shard()));
     }
 
-    private int shard() {
+    int shard() {
         return Shards.shardOf(GROUP, topic(InternalTopics.GROUPS));
     }
 

@@ -22,8 +22,6 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DescribeTransactionsRequestData;
-import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -37,6 +35,8 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
+import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -245,15 +245,15 @@ class ExcessiveRequestTest {
 
     @Test
     void anApiThatIsNotServedIsRefusedFromItsFirstFewItems() {
-        var request = new DescribeTransactionsRequestData()
-                .setTransactionalIds(IntStream.range(0, MANY)
+        var request = new StreamsGroupDescribeRequestData()
+                .setGroupIds(IntStream.range(0, MANY)
                         .mapToObj(i -> "acme." + i * 7919)
                         .toList());
 
-        var response = acme.call(request, DescribeTransactionsResponseData.class);
+        var response = acme.call(request, StreamsGroupDescribeResponseData.class);
 
         assertThat(errorsIn(response)).containsExactly(Errors.UNSUPPORTED_VERSION);
-        assertThat(response.transactionStates()).hasSizeLessThan(64);
+        assertThat(response.groups()).hasSizeLessThan(64);
     }
 
     @Test

@@ -32,6 +32,7 @@ import quire.broker.ServingState;
 import quire.feature.producers.ActiveProducer;
 import quire.feature.producers.ActiveProducers;
 import quire.feature.queues.QueueDesk;
+import quire.feature.transactions.coordinator.TransactionDesk;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.RequestCancellation;
@@ -69,6 +70,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     private final ExecutorService engine = Executors.newSingleThreadExecutor();
     public final ScriptedQueues queues = new ScriptedQueues();
+    public final ScriptedTransactions transactions = new ScriptedTransactions();
     private final ClusterState cluster = new ClusterState();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Map<Long, InMemoryJournal.Log> logs = new ConcurrentHashMap<>();
@@ -460,7 +462,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     @Override
     public <S extends NodeService> S service(Class<S> type) {
         ActiveProducers listing = (_, most) -> ask(() -> producers.subList(0, Math.min(most, producers.size())));
-        return type.cast(type == QueueDesk.class ? queues : listing);
+        return type.cast(type == QueueDesk.class ? queues : type == TransactionDesk.class ? transactions : listing);
     }
 
     @Override

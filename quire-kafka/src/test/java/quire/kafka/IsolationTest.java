@@ -5,6 +5,7 @@ import static quire.kafka.SecureServer.errorsIn;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ class IsolationTest {
             Errors.TOPIC_AUTHORIZATION_FAILED,
             Errors.GROUP_AUTHORIZATION_FAILED,
             Errors.CLUSTER_AUTHORIZATION_FAILED,
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
             Errors.UNKNOWN_TOPIC_ID,
             Errors.ILLEGAL_SASL_STATE);
 
@@ -51,6 +53,7 @@ class IsolationTest {
             ApiKeys.API_VERSIONS,
             ApiKeys.INIT_PRODUCER_ID,
             ApiKeys.DESCRIBE_CLUSTER,
+            ApiKeys.LIST_TRANSACTIONS,
             ApiKeys.LIST_GROUPS,
             ApiKeys.LIST_CONFIG_RESOURCES);
 
@@ -133,6 +136,7 @@ class IsolationTest {
                 ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS,
                 ApiKeys.ALTER_SHARE_GROUP_OFFSETS,
                 ApiKeys.DELETE_SHARE_GROUP_OFFSETS,
+                ApiKeys.TXN_OFFSET_COMMIT,
                 ApiKeys.OFFSET_DELETE)) {
             for (int version = key.oldestVersion(); version <= key.latestVersion(false); version++) {
                 assertRefusedAlike(
@@ -142,6 +146,24 @@ class IsolationTest {
                         new Target(imagined.topic(), imagined.id(), "mallory.own"));
             }
         }
+    }
+
+    @Test
+    void herTransactionsReachNeitherHisIdsNorHisTopicsNorHisGroups() {
+        for (ApiKeys key : List.of(ApiKeys.FIND_COORDINATOR, ApiKeys.INIT_PRODUCER_ID)) {
+            assertThat(errorsInTransaction(key, "acme.payments", 4))
+                    .containsExactly(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+        }
+        assertThat(errorsInTransaction(ApiKeys.ADD_PARTITIONS_TO_TXN, "mallory.own", 3))
+                .containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED);
+        for (ApiKeys key : List.of(ApiKeys.ADD_OFFSETS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT)) {
+            assertThat(errorsInTransaction(key, "mallory.own", 3)).containsExactly(Errors.GROUP_AUTHORIZATION_FAILED);
+        }
+    }
+
+    private Collection<Errors> errorsInTransaction(ApiKeys key, String transactionalId, int version) {
+        mallory.send(Trespasses.aboutTransaction(key, transactionalId, real), version);
+        return errorsIn(mallory.receive(ApiMessage.class));
     }
 
     /** Shows that the refusals above come of who asks, and not of how. */

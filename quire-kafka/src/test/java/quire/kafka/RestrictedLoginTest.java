@@ -58,10 +58,14 @@ import quire.model.metadata.Topic;
 class RestrictedLoginTest {
     private static final String APP = "acme.app";
     private static final Set<Errors> REFUSALS = EnumSet.of(
-            Errors.TOPIC_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED, Errors.CLUSTER_AUTHORIZATION_FAILED);
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+            Errors.GROUP_AUTHORIZATION_FAILED,
+            Errors.CLUSTER_AUTHORIZATION_FAILED);
 
     /** Their answers leave out what the caller may not describe. */
-    private static final Set<ApiKeys> OPEN = EnumSet.of(ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS);
+    private static final Set<ApiKeys> OPEN =
+            EnumSet.of(ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS, ApiKeys.LIST_TRANSACTIONS);
 
     private final SecureServer node = new SecureServer();
     private final Topic sales = node.broker.createTopic("acme.sales", 1);
@@ -156,6 +160,21 @@ class RestrictedLoginTest {
         needsBoth(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS, DESCRIBE, DESCRIBE);
         needsBoth(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, READ, READ);
         needsBoth(ApiKeys.DELETE_SHARE_GROUP_OFFSETS, DELETE, READ);
+        AclBinding anyId = allow(APP, ALL, ResourceType.TRANSACTIONAL_ID, "*");
+        AclBinding anyTopic = allow(APP, ALL, TOPIC, "*");
+        AclBinding anyGroup = allow(APP, ALL, GROUP, "*");
+        needs(ApiKeys.DESCRIBE_TRANSACTIONS, ResourceType.TRANSACTIONAL_ID, DESCRIBE);
+        for (ApiKeys key : List.of(
+                ApiKeys.END_TXN,
+                ApiKeys.ADD_PARTITIONS_TO_TXN,
+                ApiKeys.ADD_OFFSETS_TO_TXN,
+                ApiKeys.TXN_OFFSET_COMMIT)) {
+            needs(key, ResourceType.TRANSACTIONAL_ID, WRITE, anyTopic, anyGroup);
+        }
+        needs(ApiKeys.ADD_PARTITIONS_TO_TXN, TOPIC, WRITE, anyId);
+        needs(ApiKeys.ADD_OFFSETS_TO_TXN, GROUP, READ, anyId);
+        needs(ApiKeys.TXN_OFFSET_COMMIT, GROUP, READ, anyId, anyTopic);
+        needs(ApiKeys.TXN_OFFSET_COMMIT, TOPIC, READ, anyId, anyGroup);
         needs(ApiKeys.CREATE_ACLS, CLUSTER, ALTER);
         needs(ApiKeys.DELETE_ACLS, CLUSTER, ALTER);
         needs(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, CLUSTER, ALTER);

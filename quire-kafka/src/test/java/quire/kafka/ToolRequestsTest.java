@@ -195,7 +195,7 @@ class ToolRequestsTest {
     @Test
     void theConsumerProtocolIsAFeatureThatCannotBeChanged() throws Exception {
         assertThat(admin.describeFeatures().featureMetadata().get().finalizedFeatures())
-                .containsOnlyKeys("group.version", "share.version");
+                .containsOnlyKeys("group.version", "share.version", "transaction.version");
 
         var update = Map.of("group.version", new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE));
         assertThatThrownBy(admin.updateFeatures(update, new UpdateFeaturesOptions())

@@ -12,6 +12,9 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -36,8 +39,10 @@ import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -49,6 +54,7 @@ import org.apache.kafka.common.message.ListConfigResourcesRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -57,6 +63,9 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.message.UpdateFeaturesRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -64,6 +73,7 @@ import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.requests.CreateAclsRequest;
 import org.apache.kafka.common.requests.DeleteAclsRequest;
 import org.apache.kafka.common.requests.DescribeAclsRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -108,6 +118,9 @@ final class Trespasses {
                     ALTER_PARTITION_REASSIGNMENTS,
                     ELECT_LEADERS -> aboutPartition(key, target.topic);
             case LIST_GROUPS -> new ListGroupsRequestData();
+            case LIST_TRANSACTIONS -> new ListTransactionsRequestData();
+            case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT, END_TXN, DESCRIBE_TRANSACTIONS ->
+                aboutTransaction(key, target.group, target);
             case FIND_COORDINATOR,
                     JOIN_GROUP,
                     SYNC_GROUP,
@@ -135,6 +148,40 @@ final class Trespasses {
                     ALTER_SHARE_GROUP_OFFSETS,
                     DELETE_SHARE_GROUP_OFFSETS -> ShareRequests.about(key, target.group, target.topic, target.id);
             default -> aboutTopic(key, target, version);
+        };
+    }
+
+    static ApiMessage aboutTransaction(ApiKeys key, String transactionalId, Target target) {
+        return switch (key) {
+            case FIND_COORDINATOR ->
+                new FindCoordinatorRequestData()
+                        .setKeyType(CoordinatorType.TRANSACTION.id())
+                        .setCoordinatorKeys(List.of(transactionalId));
+            case INIT_PRODUCER_ID ->
+                new InitProducerIdRequestData()
+                        .setTransactionalId(transactionalId)
+                        .setTransactionTimeoutMs(60_000);
+            case ADD_PARTITIONS_TO_TXN ->
+                with(
+                        new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId(transactionalId),
+                        r -> r.v3AndBelowTopics()
+                                .add(new AddPartitionsToTxnTopic()
+                                        .setName(target.topic)
+                                        .setPartitions(List.of(0))));
+            case ADD_OFFSETS_TO_TXN ->
+                new AddOffsetsToTxnRequestData()
+                        .setTransactionalId(transactionalId)
+                        .setGroupId(target.group);
+            case TXN_OFFSET_COMMIT ->
+                new TxnOffsetCommitRequestData()
+                        .setTransactionalId(transactionalId)
+                        .setGroupId(target.group)
+                        .setTopics(List.of(new TxnOffsetCommitRequestTopic()
+                                .setName(target.topic)
+                                .setTopicId(target.id)
+                                .setPartitions(List.of(new TxnOffsetCommitRequestPartition()))));
+            case END_TXN -> new EndTxnRequestData().setTransactionalId(transactionalId);
+            default -> new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
         };
     }
 

@@ -18,7 +18,7 @@ class AcceptanceTest {
 
     @Test
     void javaClientsKcatPythonAndKafkajsWorkAsATenant() throws IOException {
-        assertPasses("java", "scripts", "access");
+        assertPasses("java", "scripts", "access", "eos");
     }
 
     @Test

@@ -150,6 +150,9 @@ public final class JournalCommand {
                     WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets jump far ahead at the
                     next write. Start the missing nodes instead, with an empty disk if theirs is lost: a journal then goes on by
                     itself, and loses nothing, if a replica that was in sync still has its disk.
+
+                    Transactions can be torn: one that had committed may lose some of its messages or offsets. Producers whose
+                    transactional ids these journals coordinate must be started again.
                     """, journals.stream().mapToInt(Journal::partitions).sum());
             warnOfPiecesAndConfirm();
             List<Integer> ids = journals.stream().map(Journal::id).toList();

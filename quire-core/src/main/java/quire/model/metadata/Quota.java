@@ -59,7 +59,7 @@ public enum Quota implements Coded {
     }
 
     public boolean isForCluster() {
-        return this != CONNECTIONS;
+        return this != CONNECTIONS && this != TRANSACTIONAL_IDS;
     }
 
     /** As operators write it, such as {@code bytes-in}. */

@@ -9,7 +9,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
-import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.utils.Utils;
 import quire.kafka.names.TopicNames;
 
@@ -51,11 +50,11 @@ final class CommitPieces {
         return pieces;
     }
 
-    static OffsetCommitResponseData merge(List<OffsetCommitResponseData> answers, short version) {
+    static OffsetCommitResponseData merge(List<OffsetCommitResponseData> answers, boolean isById) {
         Map<Object, OffsetCommitResponseTopic> topics = new LinkedHashMap<>();
         for (OffsetCommitResponseData answer : answers) {
             for (OffsetCommitResponseTopic topic : answer.topics()) {
-                Object key = OffsetCommitResponse.useTopicIds(version) ? topic.topicId() : topic.name();
+                Object key = isById ? topic.topicId() : topic.name();
                 if (topics.putIfAbsent(key, topic) instanceof OffsetCommitResponseTopic earlier) {
                     earlier.partitions().addAll(topic.partitions());
                 }

@@ -12,6 +12,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.resource.ResourceType;
 import quire.broker.Broker;
+import quire.feature.transactions.protocol.Coordinators;
 import quire.groups.coordinator.Shards;
 import quire.kafka.FrontDoor;
 import quire.kafka.InternalTopics;
@@ -28,7 +29,7 @@ import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
-/** Names the leader of a group's shard. The cluster's first such request creates the shards. */
+/** Names the leader of a group's or a transactional id's shard. The cluster's first such request creates the shards. */
 public final class FindCoordinatorApi {
     /**
      * For a new cluster. One that has its shards keeps their number, which is 61 if 27be2b82 made them. A prime, because
@@ -37,8 +38,12 @@ public final class FindCoordinatorApi {
     private static final int SHARDS = 1021;
 
     private static final long CREATION_TIMEOUT_MILLIS = 2000;
-    /** librdkafka and kafkajs go no higher than this. */
-    private static final int LAST_INFLEXIBLE_VERSION = 2;
+
+    private static final Map<Byte, ResourceType> KEY_TYPES = Map.of(
+            CoordinatorType.GROUP.id(),
+            ResourceType.GROUP,
+            CoordinatorType.TRANSACTION.id(),
+            ResourceType.TRANSACTIONAL_ID);
 
     private final Broker broker;
     private final FrontDoor frontDoor;
@@ -63,18 +68,17 @@ public final class FindCoordinatorApi {
 
     /** Other kinds of coordinator are refused to everybody. */
     private static RequiredAccess access(FindCoordinatorRequestData request) {
-        if (request.keyType() != CoordinatorType.GROUP.id()) {
-            return RequiredAccess.NOTHING;
-        }
-        return RequiredAccess.groups(
-                        AclOperation.DESCRIBE,
-                        request.coordinatorKeys().isEmpty() ? List.of(request.key()) : request.coordinatorKeys())
-                .forEach(ResourceType.GROUP);
+        List<String> keys = request.coordinatorKeys().isEmpty() ? List.of(request.key()) : request.coordinatorKeys();
+        return KEY_TYPES.get(request.keyType()) instanceof ResourceType type
+                ? RequiredAccess.NOTHING
+                        .and(new RequiredAccess.Need(AclOperation.DESCRIBE, type, keys))
+                        .forEach(type)
+                : RequiredAccess.NOTHING;
     }
 
     private CompletableFuture<FindCoordinatorResponseData> find(
             RequestContext context, FindCoordinatorRequestData request) {
-        if (request.keyType() == CoordinatorType.GROUP.id()
+        if (KEY_TYPES.containsKey(request.keyType())
                 && broker.cluster().catalog().topic(InternalTopics.GROUPS) == null) {
             return createShards().thenApply(_ -> answer(request, context));
         }
@@ -110,31 +114,29 @@ public final class FindCoordinatorApi {
     }
 
     private FindCoordinatorResponseData.Coordinator locate(byte keyType, String key, RequestContext context) {
-        if (keyType == CoordinatorType.TRANSACTION.id()) {
-            // librdkafka retries every error but an authorisation failure. Java hides the message of that one.
-            return refuse(
-                    context.version() <= LAST_INFLEXIBLE_VERSION
-                            ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
-                            : Errors.UNSUPPORTED_VERSION,
-                    "Quire does not support transactions. Remove transactional.id from the producer's settings.");
-        }
-        if (keyType != CoordinatorType.GROUP.id()) {
+        ResourceType type = KEY_TYPES.get(keyType);
+        if (type == null) {
             return refuse(
                     Errors.UNSUPPORTED_VERSION,
                     "Quire has no share coordinator. A queue's state is with its partition's leader.");
         }
-        if (!context.caller().mayOnGroup(AclOperation.DESCRIBE, key)) {
-            return refuse(Errors.GROUP_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED.message());
+        if (!context.caller().may(AclOperation.DESCRIBE, type, key)) {
+            Errors denial = type == ResourceType.GROUP
+                    ? Errors.GROUP_AUTHORIZATION_FAILED
+                    : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+            return refuse(denial, denial.message());
         }
         Topic shards = broker.cluster().catalog().topic(InternalTopics.GROUPS);
         if (shards == null) {
             return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The cluster can't create its groups' topic yet.");
         }
         Topology topology = broker.cluster().topology();
-        int journal = shards.birthJournal(Shards.shardOf(key, shards));
+        int journal = shards.birthJournal(
+                type == ResourceType.GROUP ? Shards.shardOf(key, shards) : Coordinators.shardOf(key, shards));
         NodeInfo leader = topology.node(topology.journal(journal).leader());
         if (leader == null || !leader.isRunning() || broker.hasStoodDown(journal)) {
-            return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The group's journal, " + journal + ", has no leader.");
+            return refuse(
+                    Errors.COORDINATOR_NOT_AVAILABLE, "The coordinator's journal, " + journal + ", has no leader.");
         }
         return new FindCoordinatorResponseData.Coordinator()
                 .setErrorMessage(null)

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -44,6 +45,9 @@ public final class OffsetCommitApi {
 
     private record Unknown(TopicRef topic, int partition) {}
 
+    /** Commits offsets of partitions that exist, in their group's turn. */
+    interface Committer extends BiFunction<GroupTurn, OffsetCommitRequestData, CompletableFuture<Commit>> {}
+
     public OffsetCommitApi(Broker broker, Coordinator coordinator) {
         this.broker = broker;
         this.coordinator = coordinator;
@@ -61,11 +65,11 @@ public final class OffsetCommitApi {
                 Cost.of(4 << 20, Cost.Reply.LIKE_REQUEST).pipelined(256),
                 Audited.IF_REFUSED,
                 OnDisconnect.CANCEL_FOR_CONSUMER,
-                this::commit);
+                (context, request) -> commit(context, request, (turn, known) -> turn.commit(context, known)));
     }
 
-    private CompletableFuture<OffsetCommitResponseData> commit(
-            RequestContext context, OffsetCommitRequestData request) {
+    CompletableFuture<OffsetCommitResponseData> commit(
+            RequestContext context, OffsetCommitRequestData request, Committer committer) {
         if (coordinator.isOutOfSpace(request.groupId())) {
             return CompletableFuture.completedFuture(
                     OffsetCommitRequest.getErrorResponse(request, Errors.COORDINATOR_NOT_AVAILABLE));
@@ -78,7 +82,7 @@ public final class OffsetCommitApi {
         // All the pieces are queued at once, so no later commit overtakes one.
         List<OffsetCommitRequestData> pieces = CommitPieces.split(request);
         if (pieces.size() == 1) {
-            return commitPiece(context, request, _ -> {});
+            return commitPiece(context, request, _ -> {}, committer);
         }
         // The first asks for room for them all, so a commit that is too large is refused whole.
         CompletableFuture<GroupTurn> firstTurn = new CompletableFuture<>();
@@ -89,13 +93,17 @@ public final class OffsetCommitApi {
             admitted.join();
         };
         return Futures.all(pieces.stream()
-                        .map(piece -> commitPiece(context, piece, admitAll))
+                        .map(piece -> commitPiece(context, piece, admitAll, committer))
                         .toList())
-                .thenApplyAsync(answers -> CommitPieces.merge(answers, context.version()), context.executor());
+                .thenApplyAsync(
+                        answers -> CommitPieces.merge(
+                                answers,
+                                TopicIds.isGiven(request.topics().getFirst().topicId())),
+                        context.executor());
     }
 
     private CompletableFuture<OffsetCommitResponseData> commitPiece(
-            RequestContext context, OffsetCommitRequestData piece, Consumer<GroupTurn> first) {
+            RequestContext context, OffsetCommitRequestData piece, Consumer<GroupTurn> first, Committer committer) {
 
         return coordinator
                 .ask(
@@ -103,22 +111,22 @@ public final class OffsetCommitApi {
                         piece.groupId(),
                         turn -> {
                             first.accept(turn);
-                            return commitKnown(turn, context, piece);
+                            return commitKnown(turn, context, piece, committer);
                         },
                         OffsetCommitApi::isBackedByWrite)
                 .thenApply(Commit::response)
                 .exceptionallyCompose(failure -> Errors.maybeUnwrapException(failure) instanceof Doubt.Unsettled
-                        ? context.onceSettled(() -> commitPiece(context, piece, first))
+                        ? context.onceSettled(() -> commitPiece(context, piece, first, committer))
                         : CompletableFuture.completedFuture(
                                 OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure))));
     }
 
     /** The library would make a group even for a commit of nothing. */
     private static CompletableFuture<Commit> commitAny(
-            GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
+            GroupTurn turn, Committer committer, OffsetCommitRequestData request) {
         return request.topics().isEmpty()
                 ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
-                : turn.commit(context, request);
+                : committer.apply(turn, request);
     }
 
     /**
@@ -126,12 +134,12 @@ public final class OffsetCommitApi {
      * fall behind one to the next topic of that name, and replace it.
      */
     private CompletableFuture<Commit> commitKnown(
-            GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
+            GroupTurn turn, RequestContext context, OffsetCommitRequestData request, Committer committer) {
         List<Unknown> unknown = new ArrayList<>();
         OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
         turn.admission().commit(known);
         known.topics().forEach(topic -> topic.partitions().forEach(StoredCommits::prepare));
-        CompletableFuture<Commit> committed = commitAny(turn, context, known);
+        CompletableFuture<Commit> committed = commitAny(turn, committer, known);
         return unknown.isEmpty()
                 ? committed
                 : committed.thenCombineAsync(

@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.resource.ResourceType;
@@ -121,12 +122,13 @@ public final class OffsetFetchApi {
         }
         Function<GroupTurn, CompletableFuture<OffsetFetchResponseGroup>> question = turn -> {
             budget.requireRoom();
+            Set<TopicPartition> unstable = stable ? turn.unstableOffsets() : Set.of();
             return (group.topics() == null
                             ? fetchAll(turn.library(), context, group, stable)
                             : fetchListed(turn.library(), context, group, stable))
                     .thenApply(answer -> {
                         turn.spend(budget, sizeOf(answer));
-                        return answer;
+                        return unstable.isEmpty() ? answer : withheld(unstable, answer);
                     });
         };
         boolean allKnown =
@@ -135,6 +137,22 @@ public final class OffsetFetchApi {
                 .thenCompose(current -> current
                         ? coordinator.askOnceLoaded(context.caller(), group.groupId(), question)
                         : Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+    }
+
+    private static OffsetFetchResponseGroup withheld(Set<TopicPartition> unstable, OffsetFetchResponseGroup answer) {
+        for (OffsetFetchResponseTopics topic : answer.topics()) {
+            for (OffsetFetchResponsePartitions partition : topic.partitions()) {
+                if (partition.errorCode() == Errors.NONE.code()
+                        && unstable.contains(new TopicPartition(topic.name(), partition.partitionIndex()))) {
+                    partition
+                            .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code())
+                            .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
+                            .setCommittedLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH)
+                            .setMetadata(OffsetFetchResponse.NO_METADATA);
+                }
+            }
+        }
+        return answer;
     }
 
     /** It stops reading metadata once the answer is too large anyway. */

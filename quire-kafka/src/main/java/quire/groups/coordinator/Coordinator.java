@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.ServingState;
+import quire.feature.transactions.coordinator.TransactionDesk;
+import quire.feature.transactions.protocol.Decision;
 import quire.groups.limits.AbsentTopicsException;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.HeldElsewhereException;
@@ -58,6 +60,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
 
     public void start() {
         broker.listen(this);
+        broker.service(TransactionDesk.class).attach(this::endTransaction);
         if (shardTopic() != null) {
             worker.run(this::embedLibrary);
         }
@@ -77,6 +80,19 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
             shards = Shards.start(broker, topic, worker, memory, expiryCheckInterval);
             LOG.info("Ready to coordinate consumer groups");
         }
+    }
+
+    /** A shard that has never been written is otherwise loaded by the first question about one of its groups. */
+    public void openShardOf(String groupId) {
+        if (shards instanceof Shards running && shardTopic() instanceof Topic topic) {
+            running.serving(Shards.shardOf(groupId, topic));
+        }
+    }
+
+    private CompletableFuture<Boolean> endTransaction(int shard, String transactionalId, Decision decision) {
+        return shards instanceof Shards running && running.serving(shard) instanceof HostedShard hosted
+                ? hosted.endTransaction(transactionalId, decision)
+                : CompletableFuture.completedFuture(false);
     }
 
     /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */

@@ -100,7 +100,7 @@ final class CoordinatorStorage
     public long append(TopicPartition shard, VerificationGuard guard, MemoryRecords records, short transactionVersion) {
         Runnable settled = scheduler.chargeWrite(records.sizeInBytes());
         try {
-            return shard(shard.partition()).log.append(records, settled);
+            return shard(shard.partition()).append(records, settled);
         } catch (RuntimeException e) {
             settled.run();
             throw e;
@@ -110,7 +110,8 @@ final class CoordinatorStorage
     @Override
     public CompletableFuture<VerificationGuard> maybeStartTransactionVerification(
             TopicPartition shard, String transactionalId, long producerId, short producerEpoch, int apiVersion) {
-        throw new UnsupportedOperationException("transactional commits are not advertised");
+        throw new UnsupportedOperationException(
+                "the library is given a transaction's offsets only once that has committed");
     }
 
     @Override

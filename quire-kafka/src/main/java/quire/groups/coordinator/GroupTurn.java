@@ -1,7 +1,9 @@
 package quire.groups.coordinator;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -40,6 +42,7 @@ public final class GroupTurn {
     private final Caller caller;
     private final String groupId;
     private boolean joined;
+    private boolean isDeletingGroup;
 
     GroupTurn(HostedShard shard, EmbeddedGroupCoordinator library, Caller caller, String groupId) {
         this.shard = shard;
@@ -118,7 +121,8 @@ public final class GroupTurn {
                     }
                     var accepted = state.commitOffset(EmbeddedGroupCoordinator.caller(context), request);
                     library.writers().noteCommit(context.client(), request);
-                    List<CoordinatorRecord> records = shard.leases().toWrite(accepted.records(), shard.log.isInDoubt());
+                    List<CoordinatorRecord> records = shard.leases()
+                            .toWrite(accepted.records(), shard.log.isInDoubt() || shard.transactions.hasAnyIn(groupId));
                     return new CoordinatorResult<>(records, new Commit(accepted.response(), !records.isEmpty()));
                 })
                 .exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException(
@@ -127,6 +131,30 @@ public final class GroupTurn {
                         failure,
                         (error, _) -> new Commit(OffsetCommitRequest.getErrorResponse(request, error), false),
                         LOG));
+    }
+
+    /** The library checks the member, but the offsets stay pending beside it. */
+    public CompletableFuture<Commit> commitInTransaction(
+            RequestContext context, OffsetCommitRequestData request, CommitPermit permit) {
+        admission().commitInTransaction(request, permit.producer().transactionalId());
+        context.requireClient();
+        var accepted = shard.state()
+                .commitTransactionalOffset(
+                        EmbeddedGroupCoordinator.caller(context), TransactionalCommits.asTransactional(request));
+        library.writers().noteCommit(context.client(), request);
+        var commit = new Commit(
+                TransactionalCommits.asOrdinary(accepted.response()),
+                !accepted.records().isEmpty());
+        return shard.transactions.add(permit, accepted.records()).thenApply(_ -> commit);
+    }
+
+    /** The partitions whose offsets a transaction may be about to change. */
+    public Set<TopicPartition> unstableOffsets() {
+        return shard.transactions.unstableIn(groupId);
+    }
+
+    boolean isDeletingGroup() {
+        return isDeletingGroup;
     }
 
     private RequestCancellation clientOf(RequestContext context, OffsetCommitRequestData commit) {
@@ -153,6 +181,7 @@ public final class GroupTurn {
     /** A deferred group has no live members, and is deleted without being loaded. */
     public CompletableFuture<Errors> delete(RequestContext context, Broker broker) {
         beginDeletion(context);
+        isDeletingGroup = true;
         CompletableFuture<Errors> deleted = isDeferred()
                 ? shard.log
                         .deleteUnloaded(groupId)

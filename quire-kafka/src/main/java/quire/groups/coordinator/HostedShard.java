@@ -12,6 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
@@ -20,6 +21,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.jspecify.annotations.Nullable;
+import quire.feature.transactions.coordinator.TransactionDesk;
+import quire.feature.transactions.protocol.Decision;
 import quire.groups.limits.Admission;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupUsage;
@@ -45,6 +48,7 @@ final class HostedShard implements GroupWork {
     final TopicPartition partition;
     final ShardLog log;
     final ShardTenants tenants;
+    final ShardTransactions transactions;
     final GroupTimers timers;
     final PatternTasks patterns;
     final long loadedNanos = System.nanoTime();
@@ -78,6 +82,8 @@ final class HostedShard implements GroupWork {
         this.catalog = catalog;
         this.removals = removals;
         this.tenants = new ShardTenants(catalog.tenants(), this::evict, scheduler.housekeeping());
+        this.transactions = new ShardTransactions(
+                log, tenants, catalog, scheduler, offsets -> write(null, () -> new CoordinatorResult<>(offsets)));
         this.timers = new GroupTimers(library.timer(), memory, this, this::groupOfTimer);
         this.patterns = new PatternTasks(this, library.matcher(), catalog);
     }
@@ -92,6 +98,7 @@ final class HostedShard implements GroupWork {
     void activate() {
         log.index().groupIds(true).forEach(groupId -> measure(groupId, true));
         isOpen = true;
+        transactions.finishLoading();
         activated.complete(null);
         log.compactIfDue();
     }
@@ -174,6 +181,31 @@ final class HostedShard implements GroupWork {
                             !caller.mayName(group.groupId()) || tenants.holdsDeleted(Topic.tenantOf(group.groupId())));
                     return listed;
                 }));
+    }
+
+    /** Any thread. See {@link ShardTransactions#end}. */
+    CompletableFuture<Boolean> endTransaction(String transactionalId, Decision decision) {
+        return inTurnOf(Topic.tenantOf(transactionalId), false, () -> {
+            CompletableFuture<Boolean> ended =
+                    log.isOutOfSpace() ? CompletableFuture.completedFuture(false) : transactions.end(decision);
+            settle(null, false);
+            return ended;
+        });
+    }
+
+    void askAboutOverdueTransactions(TransactionDesk desk) {
+        for (PendingOffsets.Transaction open : transactions.takeOverdue()) {
+            var _ = desk.askDecision(open.producer, open.serial)
+                    .thenCompose(decision -> decision.equals(Decision.NONE) || !isActive()
+                            ? CompletableFuture.completedFuture(false)
+                            : endTransaction(open.producer.transactionalId(), decision));
+        }
+    }
+
+    /** For the library's writes. Those of its upkeep, such as expiry, leave transactions' offsets alone. */
+    long append(MemoryRecords records, Runnable whenSettled) {
+        return log.append(
+                records, () -> turn == null ? List.of() : transactions.overtakenBy(records, turn), whenSettled);
     }
 
     private <T> CompletableFuture<T> inTurnOf(String tenant, boolean refusable, Supplier<CompletableFuture<T>> task) {
@@ -262,6 +294,7 @@ final class HostedShard implements GroupWork {
     }
 
     private CompletableFuture<Void> evictSome(String tenant, AtomicBoolean more) {
+        transactions.forgetTenant(tenant);
         List<String> removed = new ArrayList<>();
         CompletableFuture<Void> written = write(null, () -> {
             var some = TenantEviction.next(tenant, Objects.requireNonNull(state), timers, TOMBSTONES_PER_TURN);
@@ -275,6 +308,10 @@ final class HostedShard implements GroupWork {
 
     Admission admission(String groupId) {
         return new Admission(memory, catalog, Objects.requireNonNull(state), groupId, group(groupId));
+    }
+
+    GroupCoordinatorShard state() {
+        return Objects.requireNonNull(state);
     }
 
     OffsetLeases leases() {

@@ -2,6 +2,7 @@ package quire.groups.coordinator;
 
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
@@ -33,6 +34,10 @@ final class RecordFormat {
                     .putLong(offset.topicId().getLeastSignificantBits());
         }
         return out.putLong(tenantId).array();
+    }
+
+    static ApiMessage readKey(ByteBuffer key) {
+        return KAFKA.deserialize(key, null).key();
     }
 
     static long tenantIdOf(byte[] value) {

@@ -72,6 +72,9 @@ final class ShardLoader {
 
     /** Leaves out deleted tenants' groups, and offsets of topics that were deleted while nobody coordinated the shard. */
     private boolean isWanted(byte[] key, byte[] value) {
+        if (RecordKeys.isPending(key)) {
+            shard.transactions.noteStored(key);
+        }
         return shard.tenants.accepts(RecordKeys.groupOf(key), RecordFormat.tenantIdOf(value))
                 && !(RecordKeys.isOffset(key) && isOfDeletedTopic(key, value));
     }
@@ -122,6 +125,10 @@ final class ShardLoader {
 
     private void replay(byte[] key, byte[] value, CoordinatorPlayback<CoordinatorRecord> state) {
         try {
+            if (RecordKeys.isPending(key)) {
+                shard.transactions.load(key, value);
+                return;
+            }
             state.replay(0, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordFormat.read(key, value));
         } catch (RuntimeException e) {
             unloadable.add(RecordKeys.groupOf(key));

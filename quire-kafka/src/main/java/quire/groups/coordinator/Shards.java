@@ -25,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.feature.transactions.coordinator.TransactionDesk;
 import quire.groups.limits.GroupMemory;
 import quire.groups.log.ShardLog;
 import quire.model.metadata.Catalog;
@@ -138,6 +139,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
                     hosted.tenants.evictDeleted();
                 }
                 shard.reloadIfDeferredFits(hosted);
+                hosted.askAboutOverdueTransactions(broker.service(TransactionDesk.class));
             }
         }
         runAfter(CHECK_INTERVAL, () -> check(version));

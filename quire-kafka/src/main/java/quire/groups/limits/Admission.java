@@ -67,14 +67,24 @@ public final class Admission {
         if (request.topics().isEmpty() || (group == null && request.generationIdOrMemberEpoch() >= 0)) {
             return;
         }
-        long ifAllNew = 0;
-        for (OffsetCommitRequestTopic topic : request.topics()) {
-            for (OffsetCommitRequestPartition partition : topic.partitions()) {
-                ifAllNew += growth(topic.name(), partition, null);
-            }
-        }
+        long ifAllNew = growthIfAllNew(request, 0);
         boolean needsNoLook = group == null || memory.hasRoomToGrow(tenant, ifAllNew);
         requireRoom(0, needsNoLook ? ifAllNew : growth(request));
+    }
+
+    /** Pending offsets lie beside the stored ones, and each names its transaction. */
+    public void commitInTransaction(OffsetCommitRequestData request, String transactionalId) {
+        requireRoom(0, growthIfAllNew(request, Footprint.ELEMENT + 2 * lengthOf(transactionalId)));
+    }
+
+    private static long growthIfAllNew(OffsetCommitRequestData request, long extraBytesEach) {
+        long bytes = 0;
+        for (OffsetCommitRequestTopic topic : request.topics()) {
+            for (OffsetCommitRequestPartition partition : topic.partitions()) {
+                bytes += growth(topic.name(), partition, null) + extraBytesEach;
+            }
+        }
+        return bytes;
     }
 
     private long growth(OffsetCommitRequestData request) {

@@ -3,12 +3,16 @@ package quire.groups.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 
 /** Every key is its record's type, then the group's id after its length, and then whatever the type adds. */
 public final class RecordKeys {
     /** Not one of Kafka's types. Its record deletes all of the group's earlier ones. */
     static final short WHOLE_GROUP = -1;
+
+    /** Nor is this. The rest of its key is an offset's, followed by the id of the producer whose transaction would commit that. */
+    private static final short PENDING_OFFSET = -2;
 
     private static final int HEADER_BYTES = 2 * Short.BYTES;
 
@@ -24,6 +28,28 @@ public final class RecordKeys {
 
     public static boolean isOffset(byte[] key) {
         return isOffset(ByteBuffer.wrap(key));
+    }
+
+    public static boolean isPending(byte[] key) {
+        return typeOf(key) == PENDING_OFFSET;
+    }
+
+    public static byte[] ofPending(byte[] offsetKey, long producerId) {
+        return ByteBuffer.allocate(offsetKey.length + Long.BYTES)
+                .put(offsetKey)
+                .putLong(producerId)
+                .putShort(0, PENDING_OFFSET)
+                .array();
+    }
+
+    public static byte[] offsetKeyOf(byte[] pendingKey) {
+        return ByteBuffer.wrap(Arrays.copyOf(pendingKey, pendingKey.length - Long.BYTES))
+                .putShort(CoordinatorRecordType.OFFSET_COMMIT.id())
+                .array();
+    }
+
+    public static long producerOf(byte[] pendingKey) {
+        return ByteBuffer.wrap(pendingKey).getLong(pendingKey.length - Long.BYTES);
     }
 
     public static String groupOf(byte[] key) {

@@ -1,6 +1,7 @@
 package quire.groups.log;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -103,6 +105,11 @@ public final class ShardLog {
         return reader.journal().nowMillis();
     }
 
+    /** A write would fail now, and have the shard loaded again. */
+    public boolean isOutOfSpace() {
+        return reader.journal().isOutOfSpace();
+    }
+
     /** The first step of loading. A key whose last value isn't {@code wanted} counts as deleted. */
     public CompletableFuture<Void> buildIndex(BiPredicate<byte[], byte[]> wanted) {
         return reader.readAll(startOffset, nextOffset, records -> {
@@ -145,15 +152,17 @@ public final class ShardLog {
     /**
      * Returns the position after these records, which the listener is given once they commit.
      *
+     * @param sequel gives records that the library doesn't count, which must commit before it is told. It isn't asked if these are too large.
      * @param whenSettled run once they have an outcome, unless this throws
      */
-    public long append(MemoryRecords records, Runnable whenSettled) {
-        List<byte[]> batches = ShardBatches.ofWrite(records);
+    public long append(MemoryRecords records, Supplier<List<SimpleRecord>> sequel, Runnable whenSettled) {
+        List<byte[]> batches = new ArrayList<>(ShardBatches.ofWrite(records));
         long endPosition = position
                 + batches.stream()
                         .map(BatchBytes::new)
                         .mapToInt(BatchBytes::recordCount)
                         .sum();
+        batches.addAll(ShardBatches.ofIndependent(sequel.get()));
         write(batches, () -> reportCommitted(endPosition)).whenComplete((_, _) -> whenSettled.run());
         position = endPosition;
         compactIfDue();
@@ -162,8 +171,21 @@ public final class ShardLog {
 
     /** Deletes a group that the library doesn't hold. The result completes on the engine thread. */
     public CompletableFuture<Void> deleteUnloaded(String groupId) {
-        var record = new SimpleRecord(nowMillis(), RecordKeys.ofWholeGroup(groupId), null);
-        CompletableFuture<Void> committed = write(ShardBatches.ofIndependent(List.of(record)), () -> {});
+        return appendBesideLibrary(List.of(new SimpleRecord(nowMillis(), RecordKeys.ofWholeGroup(groupId), null)));
+    }
+
+    /** Where the next record will lie. It is above that of every committed one, also of earlier loadings. */
+    public long nextOffset() {
+        return nextOffset;
+    }
+
+    /** Any prefix of the records may commit. The result completes once they all have, and every earlier write too. */
+    public CompletableFuture<Void> appendBesideLibrary(List<SimpleRecord> records) {
+        if (ended) {
+            return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+        }
+        CompletableFuture<Void> committed =
+                records.isEmpty() ? lastWrite : write(ShardBatches.ofIndependent(records), () -> {});
         compactIfDue();
         return committed;
     }

@@ -1,6 +1,5 @@
 package quire.kafka.net;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -16,30 +15,31 @@ import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 
-/** Kafka's feature levels. Two say something true of Quire: that groups can use the {@code consumer} protocol, and that there are share groups. */
+/** Kafka's feature levels. Three say something true of Quire: it has the {@code consumer} protocol, share groups, and KIP-890's transactions. */
 public final class KafkaFeatures {
-    private static final List<String> NAMES = List.of("group.version", "share.version");
-    private static final short LEVEL = 1;
+
     private static final int MAX_FRAME_BYTES = 4096;
 
     private KafkaFeatures() {}
 
     static void describeIn(ApiVersionsResponseData response) {
-        NAMES.forEach(name -> describeIn(response, name));
+        describeIn(response, "group.version", (short) 1);
+        describeIn(response, "share.version", (short) 1);
+        describeIn(response, "transaction.version", (short) 2);
     }
 
-    private static void describeIn(ApiVersionsResponseData response, String name) {
+    private static void describeIn(ApiVersionsResponseData response, String name, short level) {
         response.supportedFeatures()
                 .add(new SupportedFeatureKey()
                         .setName(name)
-                        .setMinVersion(LEVEL)
-                        .setMaxVersion(LEVEL));
+                        .setMinVersion(level)
+                        .setMaxVersion(level));
         response.setFinalizedFeaturesEpoch(0)
                 .finalizedFeatures()
                 .add(new FinalizedFeatureKey()
                         .setName(name)
-                        .setMinVersionLevel(LEVEL)
-                        .setMaxVersionLevel(LEVEL));
+                        .setMinVersionLevel(level)
+                        .setMaxVersionLevel(level));
     }
 
     /** It is served so that a tool can say why not. */

@@ -51,6 +51,10 @@ public record RequiredAccess(List<Need> needs, List<String> subjects) {
         return NOTHING.and(new Need(operation, ResourceType.GROUP, groups));
     }
 
+    public static RequiredAccess transactionalIds(AclOperation operation, List<String> ids) {
+        return NOTHING.and(new Need(operation, ResourceType.TRANSACTIONAL_ID, ids));
+    }
+
     public static <T> RequiredAccess topics(
             AclOperation operation, @Nullable Collection<T> items, Function<T, @Nullable String> name) {
         return NOTHING.andTopics(operation, items, name);
@@ -65,6 +69,10 @@ public record RequiredAccess(List<Need> needs, List<String> subjects) {
                         operation,
                         ResourceType.TOPIC,
                         items.stream().map(name).filter(Objects::nonNull).toList()));
+    }
+
+    public RequiredAccess andGroup(AclOperation operation, String group) {
+        return and(new Need(operation, ResourceType.GROUP, List.of(group)));
     }
 
     public RequiredAccess and(Need need) {

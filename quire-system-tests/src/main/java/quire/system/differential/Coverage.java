@@ -18,7 +18,11 @@ final class Coverage {
 
     synchronized void compared(RequestStep request) {
         requests++;
-        versions.add(label(request.api(), request.version()));
+        compared(request.api(), request.version());
+    }
+
+    synchronized void compared(ApiKeys api, int version) {
+        versions.add(label(api, version));
     }
 
     synchronized void met(ListedDifference difference) {

@@ -4,6 +4,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -65,6 +66,22 @@ final class DifferentialRun implements AutoCloseable {
                 Stream.generate(() -> generator.sequence(restarts))
                         .limit(sequencesInARound)
                         .toList());
+        compareTransactions(seed);
+    }
+
+    private void compareTransactions(long seed) {
+        List<List<String>> sides = services.playTransactions(seed, coverage);
+        int line = Arrays.mismatch(sides.getFirst().toArray(), sides.getLast().toArray());
+        if (line >= 0) {
+            String report = "# The transactions of seed %d differ.%n%s%n  Kafka: %s%n  Quire: %s"
+                    .formatted(
+                            seed,
+                            String.join("\n", sides.getFirst().subList(0, line)),
+                            sides.getFirst().get(line),
+                            sides.getLast().get(line));
+            differences.add(report);
+            out.println(report);
+        }
     }
 
     /** Plays many copies, since a difference may rest on a race, or on two partitions having the same leader. */

@@ -56,7 +56,7 @@ enum ListedDifference {
             "DescribeProducers .*activeProducers.*",
             it -> it.kafka().equals(Mismatch.ABSENT)
                     && "true".equals(it.quireFacts().get(it.beside("mayBeDeleted")))),
-    TRANSACTIONS("InitProducerId errorCode", it -> it.is("INVALID_REQUEST", "UNSUPPORTED_VERSION")),
+
     OLD_RETRIES(
             "Produce .*errorCode",
             it -> it.is("OUT_OF_ORDER_SEQUENCE_NUMBER", "NONE|DUPLICATE_SEQUENCE_NUMBER") && it.mentions("'older'")),
@@ -83,6 +83,8 @@ enum ListedDifference {
     INHERITED_SETTINGS,
     PASSED_OVER_PARTITIONS,
     SESSIONS_BY_CONNECTION,
+    MARKERS,
+    OVERTAKEN_OFFSETS,
 
     /** Nor does this. The client goes back to such a batch, and its second answer must be Kafka's. */
     EARLY_BATCHES;

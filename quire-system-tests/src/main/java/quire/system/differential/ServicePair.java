@@ -20,6 +20,7 @@ import quire.system.differential.service.ComparedService;
 import quire.system.differential.service.KafkaService;
 import quire.system.differential.service.Pipe;
 import quire.system.differential.service.QuireService;
+import quire.system.differential.transactions.TransactionScript;
 
 /** Kafka and Quire, side by side. Restarts are slow, so many sequences are played at once and share them. */
 final class ServicePair implements AutoCloseable {
@@ -89,6 +90,16 @@ final class ServicePair implements AutoCloseable {
         inParallel(players, SequencePlayer::close);
         return players.stream()
                 .map(player -> Objects.requireNonNull(player.outcome()))
+                .toList();
+    }
+
+    /** Kafka's transcript, and then Quire's. */
+    List<List<String>> playTransactions(long seed, Coverage coverage) {
+        String tenant = "t" + ++tenants;
+        quire.admit(List.of(tenant));
+        return Stream.of(kafka, quire)
+                .parallel()
+                .map(service -> TransactionScript.play(service, tenant, seed, coverage::compared))
                 .toList();
     }
 

@@ -39,8 +39,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import quire.system.Await;
 import quire.system.Clients;
-import quire.system.Distribution;
-import quire.system.Processes;
 import quire.system.TestCluster;
 import quire.system.differential.service.KafkaService;
 
@@ -88,16 +86,12 @@ class CompactedTopicsTest {
                 assertThat(readToEnd(consumer, offset)).isEqualTo(from(everyCodec, offset));
             }
         }
-        assertReads(List.of("/usr/bin/python3", script("to-end.py")), "all-codecs", everyCodec, offsets);
+        assertReads(StockClient.PYTHON, "all-codecs", everyCodec, offsets);
 
         // By itself, kafkajs knows no other codec.
         List<Message> plainAndGzip = writeAndAwaitCleaning("two-codecs", List.of("none", "gzip", "none"));
-        String modules = "NODE_PATH=" + Distribution.checkout().resolve(".tools/node_modules");
-        assertReads(
-                List.of("env", modules, "node", script("to-end.js")),
-                "two-codecs",
-                plainAndGzip,
-                offsetsToTry(plainAndGzip, 61));
+
+        assertReads(StockClient.KAFKAJS, "two-codecs", plainAndGzip, offsetsToTry(plainAndGzip, 61));
     }
 
     @Test
@@ -209,13 +203,9 @@ class CompactedTopicsTest {
         return written;
     }
 
-    private static void assertReads(List<String> program, String topic, List<Message> survivors, List<Long> offsets) {
-        List<String> command = new ArrayList<>(program);
-        command.addAll(
-                List.of(CLUSTER.bootstrap(), topic, "" + (survivors.getLast().offset() + 1)));
-        offsets.forEach(offset -> command.add(offset.toString()));
-
-        assertThat(Processes.run("", command).checked().lines())
+    private static void assertReads(StockClient client, String topic, List<Message> survivors, List<Long> offsets) {
+        assertThat(client.readToEnd(
+                        CLUSTER.bootstrap(), topic, survivors.getLast().offset() + 1, offsets))
                 .containsExactlyElementsOf(offsets.stream()
                         .flatMap(offset -> from(survivors, offset).stream()
                                 .map(message ->
@@ -306,9 +296,5 @@ class CompactedTopicsTest {
                 new StringDeserializer());
         consumer.assign(List.of(new TopicPartition(topic, 0)));
         return consumer;
-    }
-
-    private static String script(String name) {
-        return Distribution.checkout() + "/quire-system-tests/src/test/resources/clients/" + name;
     }
 }

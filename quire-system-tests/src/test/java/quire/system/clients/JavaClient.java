@@ -20,7 +20,7 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** {@code produce|consume|transact TOPIC [SETTING=VALUE]...} See {@link StockClient} for what it reads and prints. */
+/** {@code produce|consume TOPIC [SETTING=VALUE]...} See {@link StockClient} for what it reads and prints. */
 final class JavaClient {
     private JavaClient() {}
 
@@ -29,10 +29,10 @@ final class JavaClient {
         for (String pair : List.of(arguments).subList(2, arguments.length)) {
             settings.put(pair.substring(0, pair.indexOf('=')), pair.substring(pair.indexOf('=') + 1));
         }
-        switch (arguments[0]) {
-            case "produce" -> produce(arguments[1], settings);
-            case "consume" -> consume(arguments[1], settings);
-            default -> transact(arguments[1], settings);
+        if (arguments[0].equals("produce")) {
+            produce(arguments[1], settings);
+        } else {
+            consume(arguments[1], settings);
         }
     }
 
@@ -74,13 +74,6 @@ final class JavaClient {
             }
         } finally {
             stopped.release();
-        }
-    }
-
-    private static void transact(String id, Map<String, Object> settings) {
-        settings.put("transactional.id", id);
-        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            producer.initTransactions();
         }
     }
 }

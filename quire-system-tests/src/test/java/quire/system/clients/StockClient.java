@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import quire.system.Clients;
 import quire.system.Distribution;
+import quire.system.Processes;
 
 /**
  * How to run each tested client as a process. A producer sends its input's lines, {@code KEY tab VALUE}, compressed and
@@ -78,18 +79,34 @@ public enum StockClient {
 
     /** For the clients that are libraries: a small program of ours around them. */
     List<String> program(String verb, String topic, String bootstrap, List<String> settings) {
+        return join(script("client"), List.of(verb, topic, "bootstrap.servers=" + bootstrap), settings);
+    }
+
+    /** For Python and kafkajs. It gives {@code FROM OFFSET KEY VALUE} for each message of partition 0 from each offset on. */
+    List<String> readToEnd(String bootstrap, String topic, long end, List<Long> offsets) {
+        return Processes.run(
+                        "",
+                        join(
+                                script("to-end"),
+                                List.of(bootstrap, topic, "" + end),
+                                offsets.stream().map(Object::toString).toList()))
+                .checked()
+                .lines()
+                .toList();
+    }
+
+    private List<String> script(String name) {
         String scripts = Distribution.checkout() + "/quire-system-tests/src/test/resources/clients/";
-        List<String> start = switch (this) {
-            case PYTHON -> List.of("/usr/bin/python3", scripts + "client.py");
+        return switch (this) {
+            case PYTHON -> List.of("/usr/bin/python3", scripts + name + ".py");
             case KAFKAJS ->
                 List.of(
                         "env",
                         "NODE_PATH=" + Distribution.checkout().resolve(".tools/node_modules"),
                         "node",
-                        scripts + "client.js");
+                        scripts + name + ".js");
             default -> java(JavaClient.class.getName());
         };
-        return join(start, List.of(verb, topic, "bootstrap.servers=" + bootstrap), settings);
     }
 
     /** What a script in Kafka's {@code bin/} runs. */

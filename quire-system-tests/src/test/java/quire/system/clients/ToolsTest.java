@@ -16,8 +16,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import quire.system.Await;
 import quire.system.Processes;
 import quire.system.TestCluster;
@@ -132,20 +130,6 @@ class ToolsTest {
                         .partitionsToOffsetAndMetadata()
                         .get())
                 .containsEntry(partition, new OffsetAndMetadata(3, Optional.of(1), ""));
-    }
-
-    /** Each would otherwise keep trying, and end with a timeout instead of this message. */
-    @ParameterizedTest
-    @CsvSource({
-        "JAVA_CLASSIC, Quire does not support transactions",
-        "PYTHON, Quire does not support transactions",
-        "KAFKAJS, Transactional Id authorization failed"
-    })
-    void aTransactionalProducerIsRefused(StockClient client, String message) {
-        Processes.Result result = Processes.run("", client.program("transact", "t", CLUSTER.bootstrap(), List.of()));
-
-        assertThat(result.exitCode()).isNotZero();
-        assertThat(result.err()).contains(message).doesNotContain("TimeoutException", "TIMED_OUT", "RetriesExceeded");
     }
 
     @Test

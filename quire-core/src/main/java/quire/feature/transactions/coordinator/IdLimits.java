@@ -36,12 +36,13 @@ final class IdLimits {
     }
 
     boolean hasRoomForId(String tenant) {
-        return fullness(tenant) < 1;
+        return fullness(tenant) < 1 && table.get().weight() < JOURNAL_BYTES;
     }
 
     boolean hasRoomForPartitions(TransactionRow row, int more) {
         return row.enlisted().size() + more <= MAX_PARTITIONS
-                && fullnessInBytes(Topic.tenantOf(row.transactionalId())) < 2;
+                && fullnessInBytes(Topic.tenantOf(row.transactionalId())) < 2
+                && table.get().weight() < 2 * JOURNAL_BYTES;
     }
 
     /** 1 or more if the tenant has reached a limit. */
@@ -58,10 +59,8 @@ final class IdLimits {
     }
 
     private double fullnessInBytes(String tenant) {
-        long own = tenants.limit(tenant, Quota.TRANSACTIONAL_IDS) == Quota.UNLIMITED
-                ? 0
-                : ownersNamed(tenant).mapToLong(table.get()::weightOf).sum();
-        return Math.max((double) own / TENANT_BYTES, (double) table.get().weight() / JOURNAL_BYTES);
+        double share = tenants.limit(tenant, Quota.TRANSACTIONAL_IDS) == Quota.UNLIMITED ? JOURNAL_BYTES : TENANT_BYTES;
+        return ownersNamed(tenant).mapToLong(table.get()::weightOf).sum() / share;
     }
 
     Stream<IdOwner> ownersNamed(String tenant) {

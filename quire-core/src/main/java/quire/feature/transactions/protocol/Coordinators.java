@@ -12,7 +12,11 @@ public final class Coordinators {
     /** Null until the cluster has shards. Ask anew for each try, since the answer can change. */
     public static @Nullable Route routeOf(Catalog catalog, String transactionalId) {
         return catalog.topic(Topic.GROUPS) instanceof Topic shards
-                ? catalog.routeOf(shards, Math.floorMod(transactionalId.hashCode(), shards.partitionCount()))
+                ? catalog.routeOf(shards, shardOf(transactionalId, shards))
                 : null;
+    }
+
+    public static int shardOf(String transactionalId, Topic shards) {
+        return Math.floorMod(transactionalId.hashCode(), shards.partitionCount());
     }
 }

@@ -33,6 +33,7 @@ import quire.model.metadata.Topic;
 final class PartitionWrite implements Consumer<AppendResult> {
     private static final int FIRST_VERSION_WITH_ZSTD = 7;
     private static final int FIRST_VERSION_WITH_HINTS = 10;
+    private static final int FIRST_VERSION_WITH_ABORTABLE = 11;
 
     final PartitionRef partition;
     final PartitionProduceResponse answer;
@@ -217,6 +218,9 @@ final class PartitionWrite implements Consumer<AppendResult> {
 
     /** Puts the error in the reply and, where that would help, the leader to try instead. */
     void explainFailure(ProduceResponseData response, short version, PartitionLocator directory) {
+        if (error == Errors.INVALID_TXN_STATE && version >= FIRST_VERSION_WITH_ABORTABLE) {
+            error = Errors.TRANSACTION_ABORTABLE;
+        }
         answer.setErrorCode(error.code());
         PartitionLocator.LeaderHint hint = directory.hint(partition, error);
         if (hint == null || version < FIRST_VERSION_WITH_HINTS) {

@@ -73,7 +73,9 @@ final class ProduceCall {
         // A producer that reads no replies would never learn that it has been refused.
         timeoutMillis = wantsReply ? request.timeoutMs() : Integer.MAX_VALUE;
         transaction = request.transactionalId() instanceof String id
-                ? new RetryContext.Transaction(id, exchange.version() >= FIRST_VERSION_THAT_ADDS_PARTITIONS)
+                ? new RetryContext.Transaction(
+                        directory.caller().namespace().toFull(id),
+                        exchange.version() >= FIRST_VERSION_THAT_ADDS_PARTITIONS)
                 : null;
         for (var topic : request.topicData()) {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());

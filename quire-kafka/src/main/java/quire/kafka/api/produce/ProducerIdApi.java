@@ -2,14 +2,17 @@ package quire.kafka.api.produce;
 
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.BatchWriter;
+import quire.broker.Broker;
 import quire.kafka.Caller;
 import quire.kafka.acl.LoginRights;
+import quire.kafka.api.transaction.TransactionApis;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Audited;
 import quire.kafka.spec.Cost;
@@ -21,21 +24,23 @@ import quire.kafka.spec.RequiredAccess;
 public final class ProducerIdApi {
     private ProducerIdApi() {}
 
-    public static ApiSpec spec(BatchWriter broker) {
+    public static ApiSpec spec(Broker broker) {
         return ApiSpec.of(
                 ApiKeys.INIT_PRODUCER_ID,
                 InitProducerIdRequestData.class,
-                // Any right to write will do, which is no need of one resource.
-                _ -> RequiredAccess.NOTHING,
+                // Without an id, any right to write will do, which is no need of one resource.
+                r -> RequiredAccess.transactionalIds(
+                        AclOperation.WRITE,
+                        Stream.ofNullable(r.transactionalId()).toList()),
                 NameFields.of("transactionalId"),
                 Cost.of(64 << 10, Cost.Reply.LIKE_REQUEST),
                 Audited.IF_REFUSED,
                 OnDisconnect.SKIP,
-                (context, request) -> !mayProduce(context.caller())
-                        ? CompletableFuture.completedFuture(refusal(Errors.CLUSTER_AUTHORIZATION_FAILED))
-                        : request.transactionalId() == null
+                (context, request) -> request.transactionalId() != null
+                        ? new TransactionApis(broker).initProducer(context, request)
+                        : mayProduce(context.caller())
                                 ? newId(broker, context.caller()).thenApply(ProducerIdApi::grant)
-                                : CompletableFuture.completedFuture(refusal(Errors.UNSUPPORTED_VERSION)));
+                                : CompletableFuture.completedFuture(refusal(Errors.CLUSTER_AUTHORIZATION_FAILED)));
     }
 
     private static boolean mayProduce(Caller caller) {

@@ -2,8 +2,10 @@ package quire.kafka.api.query;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
@@ -15,6 +17,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import quire.feature.producers.ActiveProducer;
 import quire.feature.producers.ActiveProducers;
+import quire.feature.transactions.partition.OpenTransaction;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
@@ -27,7 +30,7 @@ import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 
-/** DescribeProducers: the idempotent producers that a partition's leader has in memory. */
+/** DescribeProducers: the idempotent producers that a partition's leader has in memory, and their open transactions. */
 public record ActiveProducersApi(PartitionLocator directory) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
 
@@ -41,6 +44,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
 
     private static final int PRODUCER_BYTES = 256;
     private static final int NO_COORDINATOR = -1;
+    private static final long NO_TRANSACTION = -1;
 
     public ApiSpec spec() {
         return ApiSpec.of(
@@ -84,7 +88,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
                 if (location instanceof Location.Here here) {
                     lookups.search(
                             new PartitionLookups.Slot<List<ActiveProducer>>(
-                                    here, found -> fill(answer, found, room), answer::setErrorCode),
+                                    here, found -> fill(answer, here, found, room), answer::setErrorCode),
                             () -> collect(here, Math.clamp(room.get(), 0, MAX_PER_PARTITION) + 1, lookups));
                 }
             }
@@ -104,19 +108,24 @@ public record ActiveProducersApi(PartitionLocator directory) {
                         lookups.executor());
     }
 
-    private static void fill(PartitionResponse answer, List<ActiveProducer> found, AtomicInteger room) {
+    private static void fill(
+            PartitionResponse answer, Location.Here here, List<ActiveProducer> found, AtomicInteger room) {
         if (room.addAndGet(-found.size()) < 0 || found.size() > MAX_PER_PARTITION) {
             answer.setErrorCode(Errors.POLICY_VIOLATION.code())
                     .setErrorMessage("At most %d producers are listed for a partition, and %d in a reply."
                             .formatted(MAX_PER_PARTITION, MAX_PER_REPLY));
             return;
         }
+        Map<Long, Long> starts = here.journal().openTransactions(here.route().pieceId()).stream()
+                .filter(OpenTransaction::hasBatches)
+                .collect(Collectors.toMap(OpenTransaction::producerId, OpenTransaction::firstOffset));
         answer.setActiveProducers(found.stream()
                 .map(producer -> new ProducerState()
                         .setProducerId(producer.id())
                         .setProducerEpoch(producer.epoch())
                         .setLastSequence(producer.lastSequence())
                         .setLastTimestamp(producer.maxTimestamp())
+                        .setCurrentTxnStartOffset(starts.getOrDefault(producer.id(), NO_TRANSACTION))
                         .setCoordinatorEpoch(NO_COORDINATOR))
                 .toList());
     }

@@ -36,6 +36,9 @@ public final class KafkaService implements ComparedService {
             auto.create.topics.enable=false
             offsets.topic.replication.factor=1
             offsets.topic.num.partitions=3
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=3
             log.index.size.max.bytes=65536
             log.segment.delete.delay.ms=1000
             # Kafka is restarted more often than its default of 30 s, and would never close deleted topics' files.

@@ -20,6 +20,7 @@ import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -185,7 +186,16 @@ public final class Pipe implements AutoCloseable {
     }
 
     private static ObjectNode toJson(ApiMessage message, int version) {
-        return (ObjectNode) convert(message, "write", message.getClass(), message, (short) version);
+        var json = (ObjectNode) convert(message, "write", message.getClass(), message, (short) version);
+        if (message instanceof ProduceRequestData produce) {
+            // The converter leaves batches out.
+            Iterator<JsonNode> places = json.findParents("records").iterator();
+            produce.topicData()
+                    .forEach(topic -> topic.partitionData()
+                            .forEach(partition -> ((ObjectNode) places.next())
+                                    .put("records", Utils.toArray(((MemoryRecords) partition.records()).buffer()))));
+        }
+        return json;
     }
 
     /** Kafka generates a converter for each message, with no interface in common. */
