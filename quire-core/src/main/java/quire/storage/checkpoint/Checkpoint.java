@@ -89,14 +89,8 @@ public record Checkpoint(
                     key, journal, true, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
         }
 
-        ReplicaImage with(JournalState whole) {
-            var encoded = List.of(ByteBuffer.wrap(whole.encode()));
-            return new ReplicaImage(
-                    key,
-                    journal,
-                    true,
-                    encoded,
-                    uncommitted,
+        ReplicaImage with(boolean startWhole, List<ByteBuffer> otherStates) {
+            return new ReplicaImage(key, journal, startWhole, otherStates, uncommitted,
                     installedTransfers,
                     truncations,
                     earlyTrims,
@@ -106,6 +100,10 @@ public record Checkpoint(
         ReplicaImage with(List<Payload.Eviction> early) {
             return new ReplicaImage(
                     key, journal, startsWhole, states, uncommitted, installedTransfers, truncations, earlyTrims, early);
+        }
+
+        int stateBytes() {
+            return states.stream().mapToInt(ByteBuffer::capacity).sum();
         }
 
         ReplicaContents toContents(UnaryOperator<ByteBuffer> toTodaysFormat) {
@@ -174,15 +172,8 @@ public record Checkpoint(
     }
 
     /** What later checkpoints build on comes first. A restart reads the rest of only the last. */
-    byte[] encode() {
-        int stateBytes = replicas.stream()
-                .flatMap(replica -> replica.states().stream())
-                .mapToInt(ByteBuffer::capacity)
-                .sum();
-        ByteWriter out = new ByteWriter(stateBytes + 256 * replicas.size() + 4096).bytes(identity.encode());
-        out.list(removedFiles, FileImage::write)
-                .list(files, FileImage::write)
-                .list(replicas, ReplicaImage::writeStates);
+    ByteBuffer encode() {
+        ByteWriter out = writeChanges(removedFiles, files, replicas);
         out.int64(sequence)
                 .int64(diskId)
                 .int64(logAddress)
@@ -192,7 +183,27 @@ public record Checkpoint(
         out.list(replicas, ReplicaImage::writeRest);
         out.list(transfers, TransferImage::write);
         replicas.forEach(replica -> out.structs(replica.earlyEvictions(), Payload.Eviction::write));
-        return out.toArray();
+        return out.view();
+    }
+
+    /** For a frame ahead of the checkpoint, which then leaves the replica's states out. */
+    ByteBuffer encodeOnlyState(ReplicaImage replica) {
+        return writeChanges(List.of(), List.of(), List.of(replica)).view();
+    }
+
+    static boolean isOnlyState(ByteBuffer encoded) throws IOException {
+        ByteReader in = new ByteReader(encoded.duplicate());
+        readChanges(in, new HashMap<>(), new HashMap<>());
+        return in.isAtEnd();
+    }
+
+    private ByteWriter writeChanges(List<FileImage> removed, List<FileImage> added, List<ReplicaImage> changed) {
+        int stateBytes = changed.stream().mapToInt(ReplicaImage::stateBytes).reduce(0, Math::addExact);
+        return new ByteWriter(stateBytes + 256 * changed.size() + 4096)
+                .bytes(identity.encode())
+                .list(removed, FileImage::write)
+                .list(added, FileImage::write)
+                .list(changed, ReplicaImage::writeStates);
     }
 
     /** The last of one file's checkpoints, made whole by those before it. */

@@ -1,5 +1,9 @@
 package quire.storage.checkpoint;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -26,11 +30,16 @@ import quire.storage.runtime.StoreCounters;
  *    4    4 length    of what follows
  *    8      a {@link Checkpoint}; then the next frame
  * </pre>
+ *
+ * <p>The first checkpoint's large states come ahead of it, in a frame each, so that no frame grows with the whole store.
  */
 public final class CheckpointFiles {
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-[ab]\\.checkpoint");
     private static final int FRAME_HEADER_BYTES = FrameCheck.HEADER_BYTES;
+    private static final ValueLayout.OfInt HEADER_FIELD = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int MAX_CHECKPOINTS = 256;
+    /** A pair with a large state may have more, since a restart takes no longer over one than over this much of the state. */
+    private static final int WHOLE_BYTES_PER_CHECKPOINT = 128 << 10;
 
     private final ReservedSpaceDisk disk;
     private final StoreCounters counters;
@@ -151,33 +160,29 @@ public final class CheckpointFiles {
 
     private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing, Arena arena)
             throws IOException {
-        ByteBuffer frames = disk.view(name, Math.toIntExact(listing.getOrDefault(name, 0L)), arena);
+        MemorySegment frames = disk.view(name, listing.getOrDefault(name, 0L), arena);
         List<ByteBuffer> bodies = new ArrayList<>();
-        for (ByteBuffer body = nextFrame(frames); body != null; body = nextFrame(frames)) {
+        long length = 0;
+        long wholeBytes = 0;
+        int count = 0;
+        while (bodyAt(frames, length) instanceof ByteBuffer body) {
             bodies.add(body);
+            length += FRAME_HEADER_BYTES + body.capacity();
+            wholeBytes = count == 0 ? length : wholeBytes;
+            count += count == 0 && Checkpoint.isOnlyState(body) ? 0 : 1;
         }
-        return bodies.isEmpty()
-                ? null
-                : new Newest(
-                        Checkpoint.decodeLast(bodies),
-                        name,
-                        List.of(),
-                        bodies.getFirst().capacity(),
-                        frames.position(),
-                        bodies.size());
+        return count == 0 ? null : new Newest(Checkpoint.decodeLast(bodies), name, List.of(), wholeBytes, length, count);
     }
 
-    /** Null, without moving on, if no valid frame follows. */
-    private static @Nullable ByteBuffer nextFrame(ByteBuffer frames) {
-        int start = frames.position();
-        int length = frames.remaining() < FRAME_HEADER_BYTES ? 0 : frames.getInt(start + 4);
-        if (length <= 0
-                || length > frames.remaining() - FRAME_HEADER_BYTES
-                || frames.getInt(start) != checksum(frames.slice(start, FRAME_HEADER_BYTES + length))) {
+    /** Null if no valid frame starts there. */
+    private static @Nullable ByteBuffer bodyAt(MemorySegment frames, long start) {
+        long room = frames.byteSize() - start - FRAME_HEADER_BYTES;
+        int length = room < 0 ? 0 : frames.get(HEADER_FIELD, start + 4);
+        if (length <= 0 || length > Math.min(room, Integer.MAX_VALUE - 2 * FRAME_HEADER_BYTES)) {
             return null;
         }
-        frames.position(start + FRAME_HEADER_BYTES + length);
-        return frames.slice(start + FRAME_HEADER_BYTES, length);
+        ByteBuffer frame = frames.asSlice(start, FRAME_HEADER_BYTES + length).asByteBuffer();
+        return frame.getInt(0) == checksum(frame) ? frame.slice(FRAME_HEADER_BYTES, length) : null;
     }
 
     private static int checksum(ByteBuffer frame) {
@@ -237,7 +242,7 @@ public final class CheckpointFiles {
             names = List.of(best);
             source = null;
         }
-        if (mostBytes != length && startFiles(whole, frameOf(whole), List.of("a"))) {
+        if (mostBytes != length && startFiles(openingOf(whole), List.of("a"))) {
             return true;
         }
         if (names.isEmpty()) {
@@ -306,7 +311,7 @@ public final class CheckpointFiles {
     /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
     boolean wantsWhole() throws IOException {
         boolean isDue =
-                names.size() < 2 || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+                names.size() < 2 || count >= Math.max(MAX_CHECKPOINTS, wholeBytes / WHOLE_BYTES_PER_CHECKPOINT) || length - wholeBytes > Math.max(wholeBytes, smallBytes);
         // The state may have shrunk since it didn't fit.
         return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes, 2));
     }
@@ -322,26 +327,51 @@ public final class CheckpointFiles {
      * must already be synced.
      */
     boolean writeWhole(Checkpoint checkpoint) throws IOException {
-        ByteBuffer frame = frameOf(checkpoint);
-        putOffBytes = frame.limit();
-        if (source != null && !hasRoomFor(frame.limit(), 2)) {
+        Opening opening = openingOf(checkpoint);
+        putOffBytes = opening.bytes();
+        if (source != null && !hasRoomFor(opening.bytes(), 2)) {
             deleteAllBut(source);
             source = null;
         }
-        return startFiles(checkpoint, frame, List.of("a", "b"));
+        return startFiles(opening, List.of("a", "b"));
     }
 
-    private boolean startFiles(Checkpoint checkpoint, ByteBuffer frame, List<String> copies) throws IOException {
-        if (!hasRoomFor(frame.limit(), copies.size())) {
+    /**
+     * What a file starts with.
+     *
+     * @param large the replicas whose states have frames of their own
+     * @param rest the frame after those
+     */
+    private record Opening(Checkpoint whole, List<Checkpoint.ReplicaImage> large, ByteBuffer rest) {
+        /** But for a few with each large state. */
+        long bytes() {
+            return large.stream().mapToLong(Checkpoint.ReplicaImage::stateBytes).sum() + rest.limit();
+        }
+    }
+
+    private Opening openingOf(Checkpoint whole) {
+        Predicate<Checkpoint.ReplicaImage> isLarge = replica -> replica.stateBytes() > smallBytes;
+        Checkpoint rest = whole.with(whole.replicas().stream()
+                .map(replica -> isLarge.test(replica) ? replica.with(false, List.of()) : replica)
+                .toList());
+        return new Opening(whole, whole.replicas().stream().filter(isLarge).toList(), frameOf(rest.encode()));
+    }
+
+    private boolean startFiles(Opening opening, List<String> copies) throws IOException {
+        if (!hasRoomFor(opening.bytes(), copies.size())) {
             return false;
         }
-        String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
+        long end = 0;
+        String stem = HexFormat.of().toHexDigits(opening.whole().sequence());
         List<String> targets = copies.stream().map(copy -> nameOf(stem, copy)).toList();
         try {
             for (String name : targets) {
                 disk.create(name);
             }
-            write(targets, 0, frame);
+            for (Checkpoint.ReplicaImage replica : opening.large()) {
+                end = write(targets, end, frameOf(opening.whole().encodeOnlyState(replica)));
+            }
+            end = write(targets, end, opening.rest());
         } catch (DiskFullException e) {
             delete(targets);
             // A copy that was finished would hide what is appended to the old pair from now on.
@@ -351,7 +381,8 @@ public final class CheckpointFiles {
         delete(names);
         names = targets;
         source = null;
-        wholeBytes = frame.limit();
+        length = end;
+ wholeBytes = end;
         putOffBytes = 0;
         count = 1;
         check = new FrameCheck();
@@ -361,24 +392,24 @@ public final class CheckpointFiles {
 
     /** The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
     void append(Checkpoint checkpoint) throws IOException {
-        write(names, length, frameOf(checkpoint));
+        length = write(names, length, frameOf(checkpoint.encode()));
         count++;
     }
 
-    private static ByteBuffer frameOf(Checkpoint checkpoint) {
-        byte[] body = checkpoint.encode();
-        ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length);
-        return frame.putInt(0).putInt(body.length).put(body).flip().putInt(0, checksum(frame));
+    private static ByteBuffer frameOf(ByteBuffer body) {
+        ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.remaining());
+        return frame.putInt(0).putInt(body.remaining()).put(body).flip().putInt(0, checksum(frame));
     }
 
-    private void write(List<String> targets, long position, ByteBuffer frame) throws IOException {
+    /** Returns where the frame ends. */
+ private long write(List<String> targets, long position, ByteBuffer frame) throws IOException {
         disk.syncDirectory();
         for (String name : targets) {
             disk.write(name, position, frame);
             disk.sync(name);
         }
-        length = position + frame.limit();
         counters.indexBytes.add(2L * frame.limit());
+ return position + frame.limit();
     }
 
     private void delete(List<String> pair) throws IOException {

@@ -1,5 +1,6 @@
 package quire.storage.checkpoint;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -55,6 +56,13 @@ public final class CheckpointWriter {
 
     private record Seen(JournalState state, long position) {}
 
+    /**
+     * A state that has been encoded ahead of the draft, which then needs only what has changed since.
+     *
+     * @param changes from the last checkpoint until then
+     */
+    private record Encoded(JournalState state, long position, List<ByteBuffer> changes, ByteBuffer whole) {}
+
     private final CheckpointFiles pair;
     private final DataFiles files;
     private final RunIndex index;
@@ -65,6 +73,9 @@ public final class CheckpointWriter {
 
     /** By replica key: the state objects that the last checkpoint saw, and the positions that they had. */
     private Map<Integer, Seen> seen = new HashMap<>();
+
+    /** By replica key. */
+    private final Map<Integer, Encoded> encodedAhead = new HashMap<>();
 
     private long nextSequence;
     /** Segments before this one were complete at the last checkpoint. */
@@ -152,7 +163,40 @@ public final class CheckpointWriter {
                 whole);
     }
 
+    /** Encodes some more of the states that the draft needs whole, until it has so many bytes. Returns whether none is left. */
+    boolean encodeAhead(Inventory inventory, long enoughBytes) {
+        long bytes = 0;
+        for (StoredReplica replica : replicas) {
+            ReplicaContents contents = replica.tail().contents();
+            JournalState state = contents.state();
+            boolean isEncoded = encodedAhead.get(contents.key()) instanceof Encoded ahead && ahead.state == state;
+            if (!isEncoded && (inventory.whole || !goesOnFromLast(contents))) {
+                if (bytes >= enoughBytes) {
+                    return false;
+                }
+                var encoded = new Encoded(state, state.position(), takeChanges(contents), ByteBuffer.wrap(state.encode()));
+                encodedAhead.put(contents.key(), encoded);
+                bytes += encoded.whole.capacity();
+            }
+        }
+        return true;
+    }
+
+    private boolean goesOnFromLast(ReplicaContents contents) {
+        return seen.get(contents.key()) instanceof Seen last && last.state == contents.state();
+    }
+
+    private List<ByteBuffer> takeChanges(ReplicaContents contents) {
+        JournalState state = contents.state();
+        Seen taken = encodedAhead.get(contents.key()) instanceof Encoded ahead
+                ? new Seen(ahead.state, ahead.position)
+                : seen.get(contents.key());
+        return new Seen(state, state.position()).equals(taken) ? List.of()
+                : List.of(ByteBuffer.wrap(state.takeChanges()));
+    }
+
     Draft draft(Inventory inventory, long work) {
+        encodeAhead(inventory, Long.MAX_VALUE);
         TreeMap<Long, DataFile> dataFiles = new TreeMap<>();
         inventory.files.forEach(file -> dataFiles.put(file.address(), file));
         files.segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
@@ -164,10 +208,13 @@ public final class CheckpointWriter {
         for (StoredReplica replica : replicas) {
             ReplicaContents contents = replica.tail().contents();
             contents.keepTruncations(range -> files.heldAnyOf(range.fromAddress(), range.toAddress()));
-            Checkpoint.ReplicaImage image = image(replica.tail());
-            images.add(image);
-            if (inventory.whole) {
-                whole.add(image.startsWhole() ? image : image.with(contents.state()));
+            Checkpoint.ReplicaImage latest = latestChanges(replica.tail());
+            if (encodedAhead.get(contents.key()) instanceof Encoded ahead) {
+                var alone = latest.with(true, concat(List.of(ahead.whole), latest.states()));
+                whole.add(alone);
+                images.add(goesOnFromLast(contents) ? latest.with(false, concat(ahead.changes, latest.states())) : alone);
+            } else {
+                images.add(latest);
             }
             if (contents.resumable() instanceof Transfer transfer) {
                 transfers.add(new Checkpoint.TransferImage(contents.key(), transfer, contents.transferBytes()));
@@ -176,6 +223,7 @@ public final class CheckpointWriter {
             nowSeen.put(contents.key(), new Seen(contents.state(), replica.committedEnd()));
         }
         seen = nowSeen;
+ encodedAhead.clear();
         var checkpoint = new Checkpoint(
                 log.identity(),
                 nextSequence++,
@@ -192,20 +240,14 @@ public final class CheckpointWriter {
         return new Draft(inventory, checkpoint, whole, memtables, work, log.records());
     }
 
-    private Checkpoint.ReplicaImage image(JournalTail tail) {
+    private static List<ByteBuffer> concat(List<ByteBuffer> first, List<ByteBuffer> then) {
+        return Stream.concat(first.stream(), then.stream()).toList();
+    }
+
+    private Checkpoint.ReplicaImage latestChanges(JournalTail tail) {
         ReplicaContents contents = tail.contents();
-        JournalState state = contents.state();
-        Seen last = seen.get(contents.key());
-        boolean whole = last == null || last.state != state;
-        List<ByteBuffer> changes = last != null && last.position == state.position() && last.state == state
-                ? List.of()
-                : List.of(ByteBuffer.wrap(state.takeChanges()));
         return new Checkpoint.ReplicaImage(
-                contents.key(),
-                contents.journal(),
-                whole,
-                whole ? List.of(ByteBuffer.wrap(state.encode())) : changes,
-                tail.uncommittedExtents(),
+                contents.key(), contents.journal(), false, takeChanges(contents), tail.uncommittedExtents(),
                 contents.installedTransfers(),
                 contents.truncations(),
                 contents.earlyTrims(),

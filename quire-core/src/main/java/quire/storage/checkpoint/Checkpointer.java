@@ -17,6 +17,7 @@ import quire.storage.runtime.TaskRunner;
  * <ol>
  *   <li>The background thread notes which files are in use, and which are {@link RetiredFiles}.
  *   <li>The engine thread notes the replicas' states. They are no older than the trims that retired those files.
+ *       If it has large states to encode whole, it takes a turn for each.
  *   <li>The log is flushed up to that moment.
  *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the retired files.
  * </ol>
@@ -131,13 +132,19 @@ public final class Checkpointer {
 
     private void start() {
         running = true;
-        tasks.inBackground(() -> {
-            Inventory inventory = writer.takeInventory();
-            tasks.onEngine(() -> {
+        tasks.inBackground(() -> draftInTurns(writer.takeInventory()));
+    }
+
+    private void draftInTurns(Inventory inventory) {
+        tasks.onEngine(() -> {
+            if (writer.encodeAhead(inventory, config.checkpointBytes() / 32)) {
                 awaitingFlush = writer.draft(inventory, work());
                 log.flush();
                 noteFlush();
-            });
+            } else {
+                // By way of another thread, so that the engine reads its sockets in between.
+                tasks.inBackground(() -> draftInTurns(inventory));
+            }
         });
     }
 

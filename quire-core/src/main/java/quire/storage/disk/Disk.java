@@ -1,5 +1,6 @@
 package quire.storage.disk;
 
+import java.lang.foreign.MemorySegment;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -45,8 +46,8 @@ public interface Disk extends AutoCloseable {
     void close();
 
     /** The start of a file that nobody is changing, without a copy if possible. It lasts as long as the arena. */
-    default ByteBuffer view(String name, int length, Arena arena) throws IOException {
-        return read(name, 0, length);
+    default MemorySegment view(String name, long length, Arena arena) throws IOException {
+ return MemorySegment.ofBuffer(read(name, 0, Math.toIntExact(length)));
     }
 
     /** Up to {@code length} bytes, ready to be read. */

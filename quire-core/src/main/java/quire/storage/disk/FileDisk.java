@@ -128,11 +128,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer view(String name, int length, Arena arena) throws IOException {
+    public MemorySegment view(String name, long length, Arena arena) throws IOException {
         try (OpenFiles.Handle file = open.borrow(name)) {
             MemorySegment mapped = file.channel.map(FileChannel.MapMode.READ_ONLY, 0, length, arena);
             mapped.load();
-            return mapped.asByteBuffer();
+            return mapped;
         } catch (InternalError pageFault) {
             throw new IOException(directory.resolve(name) + " can't be read", pageFault);
         }

@@ -12,9 +12,9 @@ public final class CheckpointInputs {
     private CheckpointInputs() {}
 
     public static ByteBuffer sample(Disk disk) throws IOException {
-        return ByteBuffer.wrap(Objects.requireNonNull(CheckpointFiles.readNewest(disk, disk.list(), Arena.global()))
+        return Objects.requireNonNull(CheckpointFiles.readNewest(disk, disk.list(), Arena.global()))
                 .checkpoint()
-                .encode());
+                .encode();
     }
 
     public static void read(ByteBuffer bytes) throws IOException {
