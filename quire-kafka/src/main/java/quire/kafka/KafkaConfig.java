@@ -35,15 +35,21 @@ public record KafkaConfig(
     public record NewTopics(boolean autoCreate, int partitions) {}
 
     /**
-     * @param memoryBytes for writes being served. Replies being sent and fetch sessions may each take as much again, and
-     *     other requests half as much.
+     * @param memoryBytes for writes being served. Replies being sent may take as much again, and other requests half as much.
+     * @param sessionBytes for fetch sessions. It has no ceiling, since every partition that is being read needs some.
      * @param idleTimeout closes a connection that asks nothing for this long
      * @param stallTimeout closes a connection that takes this long to finish sending a request, or to read a reply
      */
-    public record Limits(long memoryBytes, Duration idleTimeout, Duration stallTimeout) {
-        public static final Limits USUAL = new Limits(
-                Math.min(Runtime.getRuntime().maxMemory() / 12, 512 << 20),
-                Duration.ofMinutes(10),
+    public record Limits(long memoryBytes, long sessionBytes, Duration idleTimeout, Duration stallTimeout) {
+        private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+        private static final long USUAL_BYTES = Math.min(SHARED_BYTES / 3, 512 << 20);
+
+        public static final Limits USUAL = new Limits(USUAL_BYTES, SHARED_BYTES - 2 * USUAL_BYTES, Duration.ofMinutes(10),
                 Duration.ofSeconds(30));
+
+        /** With as much for fetch sessions as for writes. */
+        public Limits(long memoryBytes, Duration idleTimeout, Duration stallTimeout) {
+            this(memoryBytes, memoryBytes, idleTimeout, stallTimeout);
+        }
     }
 }

@@ -82,7 +82,7 @@ public final class KafkaServer implements AutoCloseable {
         Accounts accounts =
                 new Accounts(broker, tls != null, port.loops().getFirst().background());
         TopicAdmin topics = new TopicAdmin(directory, config);
-        FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().memoryBytes());
+        FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().sessionBytes());
 
         List<ApiSpec> apis = new ArrayList<>(groupApis);
         apis.add(ProduceApi.spec(directory));

@@ -1,5 +1,7 @@
 package quire.kafka.api.fetch;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * it is answered. That can take a second, so the overdraft is bounded too. Any thread may call it.
  */
 public final class CursorAllowance {
-    /** With its name, its watch and their table entries. */
+    private static final Logger LOG = LoggerFactory.getLogger(CursorAllowance.class);
+
+ /** With its name, its watch and their table entries. */
     private static final int CURSOR_BYTES = 400;
 
     /** A fetch this small is served however full the allowance is, unless it is a tenant's that has plenty already. */
@@ -18,6 +22,7 @@ public final class CursorAllowance {
     private final long total;
     private final Object2LongMap<String> byTenant = new Object2LongOpenHashMap<>();
     private long spare;
+ private boolean hasWarned;
 
     CursorAllowance(long memoryBytes) {
         total = memoryBytes / CURSOR_BYTES;
@@ -26,7 +31,15 @@ public final class CursorAllowance {
 
     /** Always takes them, but returns false if that leaves it overdrawn, or the tenant with more than is left. */
     public synchronized boolean borrow(@Nullable String tenant, int cursors) {
-        return take(tenant, cursors) <= spare;
+        boolean fits = take(tenant, cursors) <= spare;
+        if (spare < 0 && !hasWarned) {
+            hasWarned = true;
+            LOG.warn(
+                    "Consumers follow more than the {} partitions that this node's heap has room for. Some now repeat their whole"
+                            + " lists in every fetch, which is slow. Give the node more heap, or add nodes.",
+                    total);
+        }
+        return fits;
     }
 
     /**
