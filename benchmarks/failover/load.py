@@ -14,7 +14,7 @@ Second = namedtuple("Second", "ended acknowledged waiting quiet_p99_ms slowest_m
 
 
 class Load:
-    def __init__(self, options, cluster):
+    def __init__(self, options, cluster, environment=None):
         self.rate = options.rate
         self.seconds = []
         self.stop_file = cluster.folder / "stop"
@@ -29,7 +29,7 @@ class Load:
              "--request-timeout", f"{options.request_timeout}s",
              "--groups", str(options.groups),
              "--stop-file", self.stop_file, "--json", cluster.folder / "bench.json", *retention, *options.bench],
-            stderr=subprocess.PIPE, text=True)
+            stderr=subprocess.PIPE, text=True, env=environment)
         threading.Thread(target=self.follow, daemon=True).start()
 
     def __enter__(self):

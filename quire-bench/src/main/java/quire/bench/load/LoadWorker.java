@@ -21,8 +21,10 @@ final class LoadWorker {
     /** Messages are noticed this often, so half of it is in every latency, on average. */
     static final long TICK_NANOS = 500_000;
 
-    /** Keeps a sweep of all partitions from becoming one enormous queue. */
+    /** These two keep a sweep of all partitions from becoming one enormous queue. */
     private static final int TOUCHES_PER_TICK = 25;
+
+    private static final int TOUCHES_AWAITED = 2000;
 
     final EventLoop loop;
     final Meter meter;
@@ -131,7 +133,7 @@ final class LoadWorker {
         nextTickNanos = now + TICK_NANOS;
         loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
         try {
-            for (int i = 0; i < TOUCHES_PER_TICK && untouched > 0; i++) {
+            for (int i = 0; i < TOUCHES_PER_TICK && untouched > 0 && meter.unacknowledged() < TOUCHES_AWAITED; i++) {
                 meter.offer(partitions.get(--untouched), now, 1);
             }
             if (movingHotLoad == null) {

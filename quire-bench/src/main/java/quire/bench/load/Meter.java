@@ -96,6 +96,10 @@ final class Meter {
         onAbort.accept(cause);
     }
 
+    long unacknowledged() {
+        return unacknowledged;
+    }
+
     MessageTally tally() {
         return tally;
     }

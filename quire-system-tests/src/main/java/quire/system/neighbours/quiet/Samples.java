@@ -47,8 +47,12 @@ public final class Samples {
         return new TreeMap<>(errors);
     }
 
-    public synchronized double p99() {
-        return Arrays.stream(millis).sorted().toArray()[Math.ceilDiv(99 * millis.length, 100) - 1];
+    public double p99() {
+        return percentile(99);
+    }
+
+    synchronized double percentile(int percent) {
+        return Arrays.stream(millis).sorted().toArray()[Math.ceilDiv(percent * millis.length, 100) - 1];
     }
 
     /** In the order in which they were due. */
