@@ -36,7 +36,7 @@ final class CatalogEditor {
 
     private final Consumer<String> onDeletion;
     private long nextTopicNumber;
-    private long partitionCount;
+    private PartitionLimits.Counts counts;
 
     /** @param onDeletion is given the name of each topic that it deletes */
     CatalogEditor(Catalog catalog, PendingCommit pending, JournalPool pool, Consumer<String> onDeletion) {
@@ -45,7 +45,7 @@ final class CatalogEditor {
         this.pending = pending;
         this.assigner = new PartitionAssigner(catalog, pending, pool);
         this.nextTopicNumber = catalog.nextTopicNumber();
-        this.partitionCount = catalog.partitionCount();
+        this.counts = PartitionLimits.Counts.of(catalog);
     }
 
     /** Whether this very commit deletes the topic of this name. */
@@ -140,7 +140,7 @@ final class CatalogEditor {
 
     private AdminResult checkRoom(String topic, int had, int wanted) {
         return PartitionLimits.check(
-                topic, had, wanted, partitionCount, this::partitionsOf, catalog.tenants(), pending.topology());
+                topic, had, wanted, counts, this::partitionsOf, catalog.tenants(), pending.topology());
     }
 
     private long partitionsOf(String tenant) {
@@ -151,7 +151,7 @@ final class CatalogEditor {
 
     private Topic grown(Topic topic, int partitions) {
         partitionsByTenant.computeIfPresent(topic.tenant(), (_, count) -> count + partitions - topic.partitionCount());
-        partitionCount += partitions - topic.partitionCount();
+        counts = counts.afterGrowth(topic.partitionCount(), partitions);
         return assigner.grow(topic, partitions, newestTopicsOf(topic.tenant()));
     }
 

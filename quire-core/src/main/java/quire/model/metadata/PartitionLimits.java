@@ -5,7 +5,21 @@ import quire.model.metadata.AdminResult.Code;
 
 /** Whether a topic may have more partitions. The controller and a dry run both ask here, so that they agree. */
 public final class PartitionLimits {
-    private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
+    private static final int MAX_CLUSTER_PARTITIONS = 10_000_000;
+
+    /** A new node gets all the topics in one message. */
+    private static final int MAX_CLUSTER_TOPICS = 1_500_000;
+
+    public record Counts(long topics, long partitions) {
+        public static Counts of(Catalog catalog) {
+            return new Counts(catalog.topics().size(), catalog.partitionCount());
+        }
+
+        /** A new topic grows from none. */
+        public Counts afterGrowth(int had, int has) {
+            return new Counts(topics + (had == 0 ? 1 : 0), partitions + has - had);
+        }
+    }
 
     private PartitionLimits() {}
 
@@ -14,7 +28,7 @@ public final class PartitionLimits {
             String topic,
             int had,
             int wanted,
-            long inCluster,
+            Counts inCluster,
             ToLongFunction<String> inTenant,
             Tenants tenants,
             Topology topology) {
@@ -23,7 +37,10 @@ public final class PartitionLimits {
                     Code.INVALID,
                     "the topic can have from " + (had + 1) + " to " + Topic.MAX_PARTITIONS + " partitions");
         }
-        if (inCluster + wanted - had > MAX_CLUSTER_PARTITIONS) {
+        if (had == 0 && inCluster.topics() >= MAX_CLUSTER_TOPICS) {
+            return AdminResult.refused(Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_TOPICS + " topics");
+        }
+        if (inCluster.partitions() + wanted - had > MAX_CLUSTER_PARTITIONS) {
             return AdminResult.refused(
                     Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");
         }

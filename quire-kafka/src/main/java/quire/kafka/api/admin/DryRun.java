@@ -17,14 +17,15 @@ final class DryRun {
     private final ClusterState cluster;
     private final Catalog catalog;
     private final Map<String, Long> partitionsByTenant = new HashMap<>();
-    private long added;
+    private PartitionLimits.Counts counts;
 
     DryRun(ClusterState cluster) {
         this.cluster = cluster;
         this.catalog = cluster.catalog();
-    }
+    this.counts = PartitionLimits.Counts.of(catalog);
+ }
 
-    List<AdminResult> judge(List<AdminCommand> commands) {
+ List<AdminResult> judge(List<AdminCommand> commands) {
         int most = AdminCallers.mostCommandsAtOnce(AdminCallers.of(commands, catalog), catalog.tenants());
         return commands.size() > most
                 ? Collections.nCopies(commands.size(), AdminCallers.tooMany(most))
@@ -47,12 +48,12 @@ final class DryRun {
                 topic,
                 had,
                 wanted,
-                catalog.partitionCount() + added,
+                counts,
                 this::partitionsOf,
                 catalog.tenants(),
                 cluster.topology());
         if (result.isOk()) {
-            added += wanted - had;
+            counts = counts.afterGrowth(had, wanted);
             partitionsByTenant.computeIfPresent(Topic.tenantOf(topic), (_, count) -> count + wanted - had);
         }
         return result;
