@@ -138,6 +138,18 @@ class BalancingTest {
     }
 
     @Test
+    void aLargeClusterThatDoublesMovesMoreThanAThousandPartitionsASecond() {
+        ModelCluster cluster = new ModelCluster(6, 80_000, 1);
+        cluster.addNodes(6);
+        cluster.run(40);
+        cluster.forgetMoves();
+
+        cluster.run(10);
+
+        assertThat(cluster.moves().size()).isBetween(19_000, 21_000);
+    }
+
+    @Test
     void theWaitToGoHomeDoublesAtEachReturn() {
         ModelCluster cluster = new ModelCluster(3, 1, 1);
         long partition = cluster.partitionsOf(0).getFirst();

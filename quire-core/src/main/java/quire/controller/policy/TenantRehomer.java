@@ -21,8 +21,14 @@ import quire.model.metadata.Route;
 final class TenantRehomer {
     private static final Logger LOG = LoggerFactory.getLogger(TenantRehomer.class);
     static final int STEPS_PER_SECOND = 2;
-    static final int BATCH = 500;
-    private static final int SCANNED_PER_STEP = 5000;
+    private static final int LEAST_BATCH = 500;
+    private static final int BATCH_PER_QUIET_JOURNAL = 10;
+    /** Every node is sent every route. */
+    private static final int LARGEST_BATCH = 4000;
+    /** A round needn't be quicker than so many steps. */
+    private static final int STEPS_FOR_ALL_PARTITIONS = 400;
+
+    private static final int SCANNED_PER_MOVE = 10;
     private static final int LEAST_GROUP_LIMIT = 64;
 
     /** Nodes seldom join at the same moment, and a tenant should move only once. */
@@ -130,7 +136,7 @@ final class TenantRehomer {
 
     private void begin(HomeCounts homes) {
         LOG.info("Looking for quiet tenants that should have new homes");
-        scan = new TenantScan(catalog, Math.clamp((int) homes.meanPerJournal() / 2, LEAST_GROUP_LIMIT, BATCH / 2));
+        scan = new TenantScan(catalog, Math.clamp((int) homes.meanPerJournal() / 2, LEAST_GROUP_LIMIT, LEAST_BATCH / 2));
         moved = 0;
         passedOver.clear();
     }
@@ -145,8 +151,12 @@ final class TenantRehomer {
             scan = null;
             return;
         }
-        tenants.allow(SCANNED_PER_STEP);
-        while (batch.size() < BATCH && tenants.next() instanceof List<Route> group) {
+        int wanted = Math.clamp(
+                Math.min(catalog.partitionCount() / STEPS_FOR_ALL_PARTITIONS, BATCH_PER_QUIET_JOURNAL * journals),
+                LEAST_BATCH,
+                LARGEST_BATCH);
+        tenants.allow(SCANNED_PER_MOVE * wanted);
+        while (batch.size() < wanted && tenants.next() instanceof List<Route> group) {
             rehome(group, homes);
         }
         moved += batch.size();
