@@ -247,13 +247,10 @@ final class ActiveController {
         decide();
     }
 
-    void committed(byte[] changeSet, List<Change> changes) {
-        topicNames.committed(changes);
-        lastCommitted = changeSet;
-        Commit commit = new Commit(changeSet);
-        state.topology().nodes().values().stream()
-                .filter(NodeInfo::isRunning)
-                .forEach(node -> network.send(node.id(), commit));
+    void committed(byte[] encoded, ChangeSet set) {
+        topicNames.committed(set.changes());
+        lastCommitted = encoded;
+        CommitBroadcast.send(set, encoded, state.topology(), network);
     }
 
     /** Lets the messages that have already arrived join the same commit. */

@@ -1,5 +1,8 @@
 package quire.controller;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +47,8 @@ public final class Controller implements Quorum.Listener {
     private final Quorum quorum;
     private final Network network;
     private final Executor thread;
-    private final IdFloors floors;
+    private final Executor encoder;
+ private final IdFloors floors;
     private final LongSupplier nanos;
     private final DuplicateIdDetector duplicates;
     private final RollCall rollCall;
@@ -53,7 +57,10 @@ public final class Controller implements Quorum.Listener {
     /** Since a little while ago, so that a controller's first decision already takes account of what the nodes know. */
     private final Map<Integer, NodeHello> recentHellos = new TreeMap<>();
 
-    private long tick;
+    /** The nodes for which the catalog is being encoded. They ask again if it takes a second. */
+ private final Set<Integer> awaitingCatalog = new HashSet<>();
+
+ private long tick;
     private volatile String haltedFor = "";
     private volatile Map<Integer, List<Integer>> forks = Map.of();
     private ClusterState state = new ClusterState();
@@ -68,18 +75,21 @@ public final class Controller implements Quorum.Listener {
     private @Nullable Member predecessor;
     private long ticksSincePredecessor;
 
-    /** @param thread runs tasks on the controller's one thread */
+    /**
+     * @param thread runs tasks on the controller's one thread
+     * @param encoder another thread, for work that grows with the catalog
+     */
     public Controller(
             ControllerConfig config,
             Quorum quorum,
             Network network,
-            Executor thread,
-            IdFloors floors,
+            Executor thread, Executor encoder, IdFloors floors,
             LongSupplier nanos) {
         this.config = config;
         this.quorum = quorum;
         this.network = network;
         this.thread = thread;
+ this.encoder = encoder;
         this.floors = floors;
         this.nanos = nanos;
         this.duplicates = new DuplicateIdDetector(network);
@@ -107,7 +117,7 @@ public final class Controller implements Quorum.Listener {
             return;
         }
         if (message instanceof FirstPull(var digests)) {
-            network.send(from.node(), new Outset(state.outline(), images.image().beyond(digests)));
+            sendOutset(from.node(), digests);
             return;
         }
         if (message instanceof Hello hello) {
@@ -173,10 +183,35 @@ public final class Controller implements Quorum.Listener {
         }
     }
 
+    private void sendOutset(int node, List<byte[]> digests) {
+        if (awaitingCatalog.add(node)) {
+            byte[] outline = state.outline();
+            CatalogImage image = images.image();
+            sendOnceEncoded(node, () -> new Outset(outline, image.beyond(digests)));
+        }
+    }
+
+    private void sendSnapshot(int node) {
+        if (awaitingCatalog.add(node)) {
+            Supplier<byte[]> snapshot = prepareSnapshot();
+            sendOnceEncoded(node, () -> new Backlog(snapshot.get(), List.of()));
+        }
+    }
+
+    private void sendOnceEncoded(int node, Supplier<ControlMessage> encoding) {
+        encoder.execute(() -> {
+            ControlMessage message = encoding.get();
+            thread.execute(() -> {
+                awaitingCatalog.remove(node);
+                network.send(node, message);
+            });
+        });
+    }
+
     private void sendBacklog(int node, long version) {
         long missing = state.version() - version;
         if (missing > history.size()) {
-            network.send(node, new Backlog(state.snapshot(), List.of()));
+            sendSnapshot(node);
         } else if (missing > 0) {
             network.send(
                     node,
@@ -199,13 +234,18 @@ public final class Controller implements Quorum.Listener {
             historyBytes -= history.removeFirst().length;
         }
         if (active != null) {
-            active.committed(command, set.changes());
+            active.committed(command, set);
         }
     }
 
     @Override
     public byte[] snapshot() {
         return state.snapshot();
+    }
+
+    /** See {@link ClusterState#prepareSnapshot}. */
+    public Supplier<byte[]> prepareSnapshot() {
+        return state.prepareSnapshot();
     }
 
     @Override

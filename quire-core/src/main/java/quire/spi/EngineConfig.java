@@ -10,6 +10,7 @@ import quire.model.metadata.Member;
  * @param catchUpBytesPerSecond the most that the node copies from others to catch up
  * @param copyReplyBytes the size of one reply to a replica that is catching up
  * @param maxProducers how many (producer, partition) pairs the node's replicas remember between them
+ * @param partitionsPerTurn a starting node goes through replicas with about so many before it turns to its messages again
  * @param silenceMillis how long the controller bears with a silent node
  */
 public record EngineConfig(
@@ -20,5 +21,5 @@ public record EngineConfig(
         int windowBytes,
         long catchUpBytesPerSecond,
         int copyReplyBytes,
-        int maxProducers,
+        int maxProducers, int partitionsPerTurn,
         long silenceMillis) {}

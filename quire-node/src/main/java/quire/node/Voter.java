@@ -41,6 +41,8 @@ final class Voter implements Quorum.Listener {
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
+    private final Executor encoder = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("controller-encoder").daemon().factory());
     private final Executor guarded;
     private final CompletableFuture<Controller> controller = new CompletableFuture<>();
     private final RatisQuorum quorum;
@@ -71,7 +73,8 @@ final class Voter implements Quorum.Listener {
                 quorum,
                 host,
                 guarded,
-                new IdFloors(System::currentTimeMillis, new SecureRandom()),
+ fuse.guard(encoder),
+ new IdFloors(System::currentTimeMillis, new SecureRandom()),
                 System::nanoTime));
         thread.scheduleWithFixedDelay(
                 () -> step(() -> fuse.run(controller.join()::tick)), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
@@ -173,7 +176,7 @@ final class Voter implements Quorum.Listener {
 
     @Override
     public byte[] snapshot() {
-        return call(Controller::snapshot);
+        return call(Controller::prepareSnapshot).get();
     }
 
     @Override

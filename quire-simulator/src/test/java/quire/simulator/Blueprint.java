@@ -24,6 +24,7 @@ public final class Blueprint {
     long catchUpBytesPerSecond = 1 << 20;
     int copyReplyBytes = 1 << 20;
     int maxProducers = 100_000;
+ int partitionsPerTurn = 100_000;
     IntFunction<StoreConfig> stores = StoreConfig::tiny;
 
     @Nullable
@@ -108,7 +109,12 @@ public final class Blueprint {
         return this;
     }
 
-    public Blueprint maxProducers(int count) {
+    public Blueprint partitionsPerTurn(int count) {
+ partitionsPerTurn = count;
+ return this;
+ }
+
+ public Blueprint maxProducers(int count) {
         maxProducers = count;
         return this;
     }

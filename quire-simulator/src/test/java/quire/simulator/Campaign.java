@@ -18,7 +18,8 @@ public final class Campaign {
             usage: bin/simulate --seeds A..B [--threads N] [--stop-at-first]   runs those schedules, A and B included
                                 [--with-bucket]                                but only those of them that have a bucket
                                 [--with-transactions]                          or that have transactions
-                   bin/simulate --seed N [--messages]                          replays one, telling what happens""";
+                   bin/simulate --seed N [--messages]                          replays one, telling what happens
+                   bin/simulate --traffic NODES                                counts what the controller of a busy cluster sends""";
     private static final int FAILURES_SHOWN = 40;
 
     private Campaign() {}
@@ -85,6 +86,8 @@ public final class Campaign {
                     isWanted,
                     threads,
                     words.contains("--stop-at-first"));
+        } else if (valueOf("--traffic", words, "") instanceof String nodes && nodes.matches("\\d+")) {
+            System.out.println(ControllerTraffic.of(Integer.parseInt(nodes)).describe());
         } else {
             System.err.println(USAGE);
             System.exit(2);

@@ -62,10 +62,20 @@ final class Inspector {
         return node.process() instanceof NodeProcess process
                 && process.broker.servingState() == ServingState.SERVING
                 && process.broker.controllerId() == cluster.consensus.leader()
-                && process.broker.cluster().topology().equals(topology)
+                && isCurrent(process.broker.cluster().topology(), node.id(), topology)
                 && topology.node(node.id()) instanceof NodeInfo info
                 && info.member().equals(process.member)
                 && info.liveness() == NodeInfo.Liveness.LIVE;
+    }
+
+    /** Only the floors that the node isn't promised may lag. */
+    private static boolean isCurrent(Topology copy, int node, Topology committed) {
+        if (committed.keepersOfAllFloors().contains(node) || copy.journals().size() != committed.journals().size()) {
+            return copy.equals(committed);
+        }
+        return copy.nodes().equals(committed.nodes())
+                && committed.journals().stream().allMatch(row -> row.equals(
+                        row.replicas().contains(node) ? copy.journal(row.id()) : copy.journal(row.id()).withFloorAtLeast(row.floor())));
     }
 
     private boolean isWhole(JournalRow row) {

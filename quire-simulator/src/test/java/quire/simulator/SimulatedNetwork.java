@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.function.ObjIntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import quire.protocol.MessageCodec;
 
 /** Carries messages as bytes. While calm it keeps each lane of each link in order, as TCP does. */
 public final class SimulatedNetwork {
-    private static final int MAX_NODES = 64;
+    private static final int LEAST_ROOM = 64;
     private static final int LANES = Message.Lane.values().length;
 
     /** What fits into a packet on a path that loses the larger ones. */
@@ -62,14 +63,18 @@ public final class SimulatedNetwork {
     private final SimulatedCluster cluster;
     private final World world;
     private final long latency;
-    private final boolean[][] cut = new boolean[MAX_NODES][MAX_NODES];
-    private final long[] lastArrival = new long[MAX_NODES * MAX_NODES * LANES];
-    private final boolean[] deadLanes = new boolean[MAX_NODES * MAX_NODES * LANES];
-    private final boolean[] losesLarge = new boolean[MAX_NODES];
-    private final long[] blockedUntil = new long[MAX_NODES * MAX_NODES * LANES];
-    private final RandomStream[] streams = new RandomStream[MAX_NODES * MAX_NODES * LANES];
+    /** For so many nodes. */
+    private final int room;
+
+    private final boolean[][] cut;
+    private final long[] lastArrival;
+    private final boolean[] deadLanes;
+    private final boolean[] losesLarge;
+    private final long[] blockedUntil;
+    private final RandomStream[] streams;
     private final List<Hold> holds = new ArrayList<>();
-    private double loss;
+    private ObjIntConsumer<Envelope> meter = (_, _) -> {};
+ private double loss;
     private double duplication;
     private double straggling;
     private long replicationMessages;
@@ -78,6 +83,18 @@ public final class SimulatedNetwork {
         this.cluster = cluster;
         this.world = cluster.world;
         this.latency = cluster.blueprint.networkMicros;
+        this.room = Math.max(LEAST_ROOM, cluster.blueprint.nodes);
+        this.cut = new boolean[room][room];
+        this.lastArrival = new long[room * room * LANES];
+        this.deadLanes = new boolean[room * room * LANES];
+        this.losesLarge = new boolean[room];
+        this.blockedUntil = new long[room * room * LANES];
+        this.streams = new RandomStream[room * room * LANES];
+    }
+
+    /** @param onSent is given each message from now on, and its size */
+    void meter(ObjIntConsumer<Envelope> onSent) {
+        meter = onSent;
     }
 
     public void cutOneWay(SimulatedNode from, SimulatedNode to) {
@@ -113,8 +130,8 @@ public final class SimulatedNetwork {
         return () -> mends.forEach(Runnable::run);
     }
 
-    private static int link(int from, int to, Message.Lane lane) {
-        return (from * MAX_NODES + to) * LANES + lane.ordinal();
+    private int link(int from, int to, Message.Lane lane) {
+        return (from * room + to) * LANES + lane.ordinal();
     }
 
     /** No large packet gets to the node or from it. What follows one on its connection is lost too. */
@@ -186,6 +203,7 @@ public final class SimulatedNetwork {
         MessageCodec.write(message, out);
         byte[] bytes = out.toArray();
         world.absorb(Arrays.hashCode(bytes));
+ meter.accept(new Envelope(from, to, message), bytes.length);
         replicationMessages += message.lane() == Message.Lane.CONTROL || message.lane() == Message.Lane.PROBE ? 0 : 1;
         int link = link(from, to, message.laneIn(sender.broker.cluster().topology()));
         if (streams[link] == null) {

@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import quire.spi.EngineConfig;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
@@ -39,6 +40,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
     private static final Logger LOG = LoggerFactory.getLogger(HostedJournals.class);
 
     private final int self;
+ private final int partitionsPerTurn;
     private final Store store;
     private final QuarantinedReplicas givenUp;
     private final Catalog catalog;
@@ -50,8 +52,9 @@ public final class HostedJournals implements Store.Listener, NodeService {
     /** The store looks for holes as soon as it opens, which is before the node has registered and can repair them. */
     private final Map<Integer, Set<OffsetRange>> earlyDamage = new HashMap<>();
 
-    public HostedJournals(
-            int self,
+    private boolean hasMoreToHost;
+
+ public HostedJournals(EngineConfig config,
             Store store,
             QuarantinedReplicas givenUp,
             Catalog catalog,
@@ -59,7 +62,8 @@ public final class HostedJournals implements Store.Listener, NodeService {
             WriteDispatcher writes,
             SendScheduler scheduler,
             Consumer<String> stopNode) {
-        this.self = self;
+        this.self = config.self().node();
+ this.partitionsPerTurn = config.partitionsPerTurn();
         this.store = store;
         this.givenUp = givenUp;
         this.catalog = catalog;
@@ -81,7 +85,9 @@ public final class HostedJournals implements Store.Listener, NodeService {
     /** Only for a node that is registered, whose table is then newer than its disk. */
     public void align(Topology topology, int era) {
         givenUp.resumeShelved();
-        Set<Integer> onDisk = Set.copyOf(store.journals());
+        hasMoreToHost = false;
+ long newPartitions = 0;
+ Set<Integer> onDisk = Set.copyOf(store.journals());
         // Such a journal was made in a history whose loss an operator has accepted.
         store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::giveUp);
         for (JournalRow row : topology.journals()) {
@@ -100,13 +106,31 @@ public final class HostedJournals implements Store.Listener, NodeService {
             if (journal != null) {
                 journal.onMetadata(row);
             } else if (belongsHere && !givenUp.contains(row.id())) {
+                // Features go through all of a new replica's partitions.
+ if (newPartitions >= partitionsPerTurn) {
+                    hasMoreToHost = true;
+                    continue;
+                }
                 journal = factory.apply(row);
+                newPartitions += store.replica(row.id()).state().partitionCount();
                 hosted.put(row.id(), journal);
                 journal.roles().takeRole();
                 earlyDamage.getOrDefault(row.id(), Set.of()).forEach(journal::onDamaged);
             }
         }
-        earlyDamage.clear();
+        if (!hasMoreToHost) {
+            earlyDamage.clear();
+        }
+    }
+
+    /** Whether {@link #align} has left some replicas for its next call. */
+    public boolean hasMoreToHost() {
+        return hasMoreToHost;
+    }
+
+    @Override
+    public List<String> reasonsNotReady() {
+        return hasMoreToHost ? List.of("going through its replicas' partitions") : List.of();
     }
 
     /**

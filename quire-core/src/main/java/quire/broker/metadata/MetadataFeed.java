@@ -1,5 +1,6 @@
 package quire.broker.metadata;
 
+import quire.model.metadata.Catalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,7 @@ public final class MetadataFeed {
 
     private boolean hasBeenRegistered;
     private boolean isRecalling;
+ private boolean isLoading;
     private long tick;
     private long pullAgainTick;
     private int pulledFrom;
@@ -177,7 +179,7 @@ public final class MetadataFeed {
         }
         // After an unanswered pull, the other voters get the first chance.
         long dueTick = pullAgainTick + (voter == pulledFrom && isPullOverdue() ? PULL_PATIENCE_TICKS : 0);
-        if (version > cluster.version() && tick >= dueTick) {
+        if (version > cluster.version() && tick >= dueTick && !isLoading) {
             pulledFrom = voter;
             offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
@@ -241,17 +243,25 @@ public final class MetadataFeed {
         }
     }
 
+    /** The rows are decoded and indexed off the engine. That can take seconds, in which the node must answer the controller. */
     public void onOutset(Outset outset) {
-        if (cluster.version() > 0) {
+        if (cluster.version() > 0 || isLoading) {
             return;
         }
-        pullAgainTick = 0;
+        isLoading = true;
         telemetry.metadataBytes += outset.outline().length + outset.rows().bytes();
-        Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
-        if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
-            cache.onFilled(saved, outset.rows().isEmpty(), amendments);
-            advanced();
-        }
+        CatalogImage own = saved;
+        host.maintenance().execute(() -> {
+            Optional<Catalog> current = own.rowsWith(outset.rows()).map(Catalog::of);
+            host.engine().execute(() -> {
+                isLoading = false;
+                pullAgainTick = 0;
+                if (current.isPresent() && cluster.startFrom(outset.outline(), current.get(), topics)) {
+                    cache.onFilled(own, outset.rows().isEmpty(), amendments);
+                    advanced();
+                }
+            });
+        });
     }
 
     public void onBacklog(Backlog backlog) {

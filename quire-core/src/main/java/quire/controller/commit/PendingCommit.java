@@ -95,11 +95,12 @@ public final class PendingCommit {
                 changes.add(new Change.PutNode(node));
             }
         }
-        for (JournalRow row : journals) {
-            if (row.id() >= committed.journals().size()
+        boolean hasNewKeeper = !committed.keepersOfAllFloors().containsAll(view.keepersOfAllFloors());
+ for (JournalRow row : journals) {
+ if (row.id() >= committed.journals().size()
                     || row.version() != committed.journal(row.id()).version()) {
                 changes.add(new Change.PutJournal(row));
-            } else if (row.floor().isAbove(committed.journal(row.id()).floor())) {
+            } else if (hasNewKeeper || row.floor().isAbove(committed.journal(row.id()).floor())) {
                 changes.add(new Change.RaiseFloor(row.id(), row.floor()));
             }
         }

@@ -58,6 +58,12 @@ public final class ByteWriter {
         return this;
     }
 
+    /** All that the other has been given, with no length. */
+    public ByteWriter append(ByteWriter other) {
+        room(other.size()).put(other.view());
+        return this;
+    }
+
     public ByteWriter string(String value) {
         return bytes(value.getBytes(StandardCharsets.UTF_8));
     }

@@ -1,5 +1,7 @@
 package quire.model.metadata;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -26,23 +28,17 @@ import quire.model.codec.ByteWriter;
 
 /** The large half of the cluster's metadata, which never changes at failover. One thread writes; any may read. */
 public final class Catalog {
-    private record Owned(String tenant, long number) {}
-
-    private final Tenants tenants = new Tenants();
-    private final ConfiguredGroups groups = new ConfiguredGroups();
+    private final ShelfRevisions shelves = new ShelfRevisions();
+    private final Tenants tenants = new Tenants(shelves);
+    private final ConfiguredGroups groups = new ConfiguredGroups(shelves);
     private final ForgottenTopics forgotten = new ForgottenTopics();
-    private final NavigableSet<Owned> byTenant =
-            new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
-    private final Map<String, Topic> byName = new ConcurrentHashMap<>();
-    private final Map<UUID, Topic> byId = new ConcurrentHashMap<>();
-    private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
-    private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> partitionsByHome = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> pinnedByJournal = new ConcurrentHashMap<>();
     private final Int2ObjectMap<LongSet> movedInto = new Int2ObjectOpenHashMap<>();
-    private volatile RouteTable routes = RouteTable.NONE;
+    private volatile TopicIndex topics = new TopicIndex();
+ private volatile RouteTable routes = RouteTable.NONE;
     private volatile long nextTopicNumber = 1;
     private volatile List<Lineage.Skip> skips = List.of();
     private volatile int partitionCount;
@@ -50,6 +46,16 @@ public final class Catalog {
     private long revision;
     private long routeChanges;
     private long deletions;
+
+    /** For {@link ClusterState#startFrom}. This is the slow part, and any thread may do it. */
+    public static Catalog of(CatalogImage.Rows rows) {
+        Catalog catalog = new Catalog();
+        catalog.replaceRoutes(RouteTable.of(rows.routes()), rows.routes());
+        catalog.tenants.advanceTo(rows.tenants(), rows.acls(), ClusterState.Observer.NONE);
+        catalog.groups.advanceTo(rows.groups());
+        rows.topics().forEach(catalog::put);
+        return catalog;
+    }
 
     public Tenants tenants() {
         return tenants;
@@ -65,36 +71,26 @@ public final class Catalog {
 
     /** Costs nothing for other tenants' topics. */
     public List<Topic> topicsOf(String tenant) {
-        return byTenant.subSet(new Owned(tenant, 0), new Owned(tenant, Long.MAX_VALUE)).stream()
-                .map(owned -> byNumber.get(owned.number()))
-                .filter(Objects::nonNull)
-                .toList();
+        return topics.of(tenant);
     }
 
     /** The newest first, and at no cost for those that aren't read. */
     public Stream<Topic> newestTopicsOf(String tenant) {
-        return Stream.iterate(
-                        byTenant.lower(new Owned(tenant, Long.MAX_VALUE)),
-                        owned -> owned != null && owned.tenant().equals(tenant),
-                        byTenant::lower)
-                .map(owned -> byNumber.get(owned.number()))
-                .filter(Objects::nonNull);
+        return topics.newestOf(tenant);
     }
 
     /** Of the tenants that have topics, in the order of their names. Null stands for both ends. */
     public @Nullable String tenantAfter(@Nullable String tenant) {
-        Owned next = byTenant.higher(tenant == null ? new Owned("", 0) : new Owned(tenant, Long.MAX_VALUE));
-        return next == null ? null : next.tenant();
+        return topics.tenantAfter(tenant);
     }
 
     public @Nullable Topic topic(String name) {
-        return byName.get(name);
+        return topics.named(name);
     }
 
     /** By its own number, or by one that it got as it grew. */
     public @Nullable Topic topic(long number) {
-        Topic topic = byNumber.get(number);
-        return topic != null ? topic : byAddedNumber.get(number);
+        return topics.numbered(number);
     }
 
     /** By a partition's id or a piece's. Null if the partition is gone, or this copy hasn't heard of it yet. */
@@ -105,7 +101,7 @@ public final class Catalog {
     }
 
     public @Nullable Topic topic(UUID id) {
-        return byId.get(id);
+return topics.withId(id);
     }
 
     /** To pair a route with its journal's epoch on another thread, use {@link ClusterState#routing} instead. */
@@ -134,7 +130,7 @@ public final class Catalog {
 
     /** A live view, in no particular order. */
     public Collection<Topic> topics() {
-        return Collections.unmodifiableCollection(byNumber.values());
+        return topics.all();
     }
 
     /** True only if this copy has seen the topic's deletion; mere absence from a stale copy is not enough. */
@@ -191,11 +187,11 @@ public final class Catalog {
 
     /** For the writing thread only. Rises whenever a row changes in this copy, and means nothing to other copies. */
     public long revision() {
-        return revisionWithoutRoutes() + routeChanges;
+        return revision + tenants.version() + groups.version() + routeChanges;
     }
 
-    long revisionWithoutRoutes() {
-        return revision + tenants.version() + groups.version();
+    ShelfRevisions shelves() {
+        return shelves;
     }
 
     /** For a controller's writing thread only. May be true by chance. */
@@ -222,11 +218,8 @@ public final class Catalog {
     @Nullable
     Topic put(Topic topic) {
         revision++;
-        Topic before = byNumber.put(topic.number(), topic);
-        topic.addedNumbers().forEach(added -> byAddedNumber.put(added, topic));
-        byId.put(topic.id(), topic);
-        byName.put(topic.name(), topic);
-        byTenant.add(new Owned(topic.tenant(), topic.number()));
+        Topic before = topics.put(topic);
+ shelves.raise(topic);
         skipNumbersBelow(topic.number() + 1);
         firstProducerIdAfterRebirths = Math.max(firstProducerIdAfterRebirths, topic.firstNewProducerId());
         if (before != null && before.keepsLeaders() != topic.keepsLeaders()) {
@@ -240,13 +233,10 @@ public final class Catalog {
 
     @Nullable
     Topic remove(long number) {
-        Topic topic = byNumber.remove(number);
+        Topic topic = topics.remove(number);
         if (topic != null) {
             revision++;
-            topic.addedNumbers().forEach(byAddedNumber::remove);
-            byId.remove(topic.id(), topic);
-            byName.remove(topic.name(), topic);
-            byTenant.remove(new Owned(topic.tenant(), number));
+            shelves.raise(topic);
             countPartitions(topic, 0, -1);
             deletedNameHashes.addLast(topic.name().hashCode());
         }
@@ -303,50 +293,79 @@ public final class Catalog {
         partitionCount += sign * (topic.partitionCount() - fromIndex);
     }
 
-    void write(ByteWriter out) {
-        out.int64(nextTopicNumber)
-                .int64(deletions)
-                .structs(topics(), Topic::write)
-                .list(deletedNameHashes, (hash, o) -> o.int32(hash))
-                .structs(tenants.rows(), Tenant::write)
-                .structs(tenants.aclRows(), TenantAcls::write)
-                .structs(groups.rows(), GroupSettings::write);
+    /** What writes the catalog as it is now, later and on any thread. Rows are immutable, so only the lists are copied. */
+    Consumer<ByteWriter> prepareWriting() {
+        long next = nextTopicNumber;
+        long deleted = deletions;
+        List<Topic> allTopics = new ArrayList<>(topics());
+        List<Integer> deletedNames = new ArrayList<>(deletedNameHashes);
+        List<Tenant> allTenants = new ArrayList<>(tenants.rows());
+        List<TenantAcls> acls = new ArrayList<>(tenants.aclRows());
+        List<GroupSettings> allGroups = groups.rows();
+        return out -> out.int64(next)
+                .int64(deleted)
+                .structs(allTopics, Topic::write)
+                .list(deletedNames, (hash, o) -> o.int32(hash))
+                .structs(allTenants, Tenant::write)
+                .structs(acls, TenantAcls::write)
+                .structs(allGroups, GroupSettings::write);
     }
 
-    /** The same layout with all its lists empty. */
-    void writeOutline(ByteWriter out) {
+    /** The same numbers, with no rows. */
+    Catalog outline() {
         Catalog empty = new Catalog();
         empty.nextTopicNumber = nextTopicNumber;
         empty.deletions = deletions;
-        empty.write(out);
+        return empty;
+    }
+
+    /** Takes over all the rows of another catalog, which is of no further use. This one has none but the same routes. */
+    void takeRowsOf(Catalog other, ClusterState.Observer observer) {
+        groups.advanceTo(other.groups.rows());
+        tenants.advanceTo(List.copyOf(other.tenants.rows()), List.copyOf(other.tenants.aclRows()), observer);
+        partitionsByJournal.putAll(other.partitionsByJournal);
+        partitionsByHome.putAll(other.partitionsByHome);
+        pinnedByJournal.putAll(other.pinnedByJournal);
+        movedInto.putAll(other.movedInto);
+        partitionCount = other.partitionCount;
+        firstProducerIdAfterRebirths = other.firstProducerIdAfterRebirths;
+        topics = other.topics;
+        skipNumbersBelow(other.nextTopicNumber);
+        revision += other.revision;
+        for (Topic topic : topics()) {
+            shelves.raise(topic);
+            observer.topicChanged(null, topic);
+        }
+    }
+
+    /** Takes the numbers from an encoded {@link #outline}. */
+    Catalog readOutline(ByteReader in) {
+        nextTopicNumber = in.int64();
+        deletions = in.int64();
+        return this;
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
-    Catalog advanceTo(ByteReader in, CatalogImage.Rows leftOut, ClusterState.Observer observer) {
+    Catalog advanceTo(ByteReader in, ClusterState.Observer observer) {
         long next = in.int64();
         long deleted = in.int64();
-        List<Topic> topics = Stream.concat(in.structs(Topic::read).stream(), leftOut.topics().stream())
-                .toList();
+        List<Topic> later = in.structs(Topic::read);
         List<Integer> deletedNames = in.list(ByteReader::int32);
-        List<Tenant> listed = in.structs(Tenant::read);
-        List<TenantAcls> listedAcls = in.structs(TenantAcls::read);
-        groups.advanceTo(Stream.concat(in.structs(GroupSettings::read).stream(), leftOut.groups().stream())
-                .toList());
-        Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
-        for (Topic topic : List.copyOf(byNumber.values())) {
+        List<Tenant> laterTenants = in.structs(Tenant::read);
+        List<TenantAcls> laterAcls = in.structs(TenantAcls::read);
+        groups.advanceTo(in.structs(GroupSettings::read));
+        Set<Long> kept = later.stream().map(Topic::number).collect(Collectors.toSet());
+        for (Topic topic : List.copyOf(topics())) {
             if (!kept.contains(topic.number())) {
                 observer.topicChanged(remove(topic.number()), null);
             }
         }
         // Between the two, so that no tenant is ever seen beside a topic of another tenant of its name.
-        tenants.advanceTo(
-                Stream.concat(listed.stream(), leftOut.tenants().stream()).toList(),
-                Stream.concat(listedAcls.stream(), leftOut.acls().stream()).toList(),
-                observer);
+        tenants.advanceTo(laterTenants, laterAcls, observer);
         // In order, because a reader takes a missing topic with a lower number than a present one to be deleted.
         for (Topic topic :
-                topics.stream().sorted(Comparator.comparingLong(Topic::number)).toList()) {
-            Topic known = byNumber.get(topic.number());
+                later.stream().sorted(Comparator.comparingLong(Topic::number)).toList()) {
+            Topic known = topic(topic.number());
             if (known == null
                     || known.partitionCount() != topic.partitionCount()
                     || known.writers() != topic.writers()

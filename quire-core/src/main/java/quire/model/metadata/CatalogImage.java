@@ -1,5 +1,10 @@
 package quire.model.metadata;
 
+import java.util.Collection;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -19,7 +24,7 @@ import quire.model.codec.MalformedException;
  * cluster's or from a history that the controllers have lost is merely less useful.
  */
 public final class CatalogImage {
-    private static final int TOPIC_SHELVES = 256;
+    private static final int TOPIC_SHELVES = ShelfRevisions.SHELVES;
 
     /** Routes change far more often than topics and tenants, and would spoil all of those if they shared shelves. */
     private static final int SHELVES = TOPIC_SHELVES + RouteTable.SHELVES;
@@ -30,8 +35,45 @@ public final class CatalogImage {
 
     public static final CatalogImage EMPTY = of(new Catalog());
 
-    private final List<byte[]> shelves;
-    private final List<byte[]> digests;
+    private final List<Shelf> shelves;
+
+    /** It is encoded by the first thread that needs its bytes. */
+    private static final class Shelf {
+        private @Nullable Rows unencoded;
+        private byte[] bytes = SAME;
+        private byte[] digest = SAME;
+
+        /** @param rows in any order, but for the routes */
+        Shelf(Rows rows) {
+            unencoded = rows;
+        }
+
+        Shelf(byte[] encoded) {
+            hold(encoded);
+        }
+
+        private void hold(byte[] encoded) {
+            bytes = encoded;
+            digest = digestOf(List.of(encoded));
+            unencoded = null;
+        }
+
+        synchronized byte[] bytes() {
+            encode();
+            return bytes;
+        }
+
+        synchronized byte[] digest() {
+            encode();
+            return digest;
+        }
+
+        private void encode() {
+            if (unencoded != null) {
+                hold(new ByteWriter().struct(unencoded.sorted(), Rows::write).toArray());
+            }
+        }
+    }
 
     /** @param acls those of each of the tenants that has any */
     public record Rows(
@@ -50,6 +92,15 @@ public final class CatalogImage {
         private static Rows toFill() {
             return new Rows(
                     new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        }
+
+        private Rows sorted() {
+            return new Rows(
+                    topics.stream().sorted(Comparator.comparingLong(Topic::number)).toList(),
+                    tenants.stream().sorted(Comparator.comparing(Tenant::name)).toList(),
+                    routes,
+                    acls.stream().sorted(Comparator.comparing(TenantAcls::tenant)).toList(),
+                    groups.stream().sorted(Comparator.comparing(GroupSettings::group)).toList());
         }
 
         public void write(ByteWriter out) {
@@ -92,14 +143,8 @@ public final class CatalogImage {
         }
     }
 
-    private CatalogImage(List<byte[]> shelves, List<byte[]> digests) {
+    private CatalogImage(List<Shelf> shelves) {
         this.shelves = shelves;
-        this.digests = digests;
-    }
-
-    private static CatalogImage ofShelves(List<byte[]> shelves) {
-        return new CatalogImage(
-                shelves, shelves.stream().map(shelf -> digest(List.of(shelf))).toList());
     }
 
     /** Any thread may call it. Rows that change meanwhile spoil their shelves at worst. */
@@ -108,14 +153,13 @@ public final class CatalogImage {
     }
 
     /**
-     * Makes one catalog's images, encoding again only what has changed since the last. Tenants' traffic changes routes all the
-     * time, and a controller does nothing else while it makes an image for a node that is starting.
+     * Makes one catalog's images, which share the shelves that haven't changed. It only gathers rows: whoever uses an image, on any thread,
+     * sorts and encodes them.
      */
     public static final class Maker {
         private final Catalog catalog;
-        private final byte[][] shelves = new byte[SHELVES][];
-        private final byte[][] digests = new byte[SHELVES][];
-        private long shelvedRevision = -1;
+        private final Shelf[] shelves = new Shelf[SHELVES];
+        private final long[] shelvedRevisions = new long[TOPIC_SHELVES];
         private @Nullable RouteTable shelvedRoutes;
 
         public Maker(Catalog catalog) {
@@ -124,83 +168,72 @@ public final class CatalogImage {
 
         /** Any but the first call is for the catalog's writing thread only. */
         public CatalogImage image() {
-            if (shelvedRevision != catalog.revisionWithoutRoutes()) {
-                shelvedRevision = catalog.revisionWithoutRoutes();
-                shelveTopicsAndTenants();
-            }
-            RouteTable routes = catalog.routes();
+            shelveTopicsAndTenants();
+ RouteTable routes = catalog.routes();
             for (int shelf = 0; shelf < RouteTable.SHELVES; shelf++) {
                 if (shelvedRoutes == null || !routes.sharesShelf(shelf, shelvedRoutes)) {
-                    put(TOPIC_SHELVES + shelf, new Rows(List.of(), List.of(), routes.onShelf(shelf), List.of()));
+                    shelves[TOPIC_SHELVES + shelf] = new Shelf(new Rows(List.of(), List.of(), routes.onShelf(shelf), List.of()));
                 }
             }
             shelvedRoutes = routes;
-            return new CatalogImage(List.of(shelves), List.of(digests));
+            return new CatalogImage(List.of(shelves));
         }
 
         private void shelveTopicsAndTenants() {
-            List<Rows> rows = IntStream.range(0, TOPIC_SHELVES)
-                    .mapToObj(_ -> Rows.toFill())
-                    .toList();
-            catalog.topics().stream()
-                    .sorted(Comparator.comparingLong(Topic::number))
-                    .forEach(topic -> rows.get((int) (topic.number() % TOPIC_SHELVES))
-                            .topics()
-                            .add(topic));
-            catalog.tenants().rows().stream()
-                    .sorted(Comparator.comparing(Tenant::name))
-                    .forEach(
-                            tenant -> rows.get(shelfOf(tenant.name())).tenants().add(tenant));
-            catalog.tenants().aclRows().stream()
-                    .sorted(Comparator.comparing(TenantAcls::tenant))
-                    .forEach(row -> rows.get(shelfOf(row.tenant())).acls().add(row));
-            catalog.groups()
-                    .rows()
-                    .forEach(row -> rows.get(shelfOf(row.group())).groups().add(row));
-            IntStream.range(0, TOPIC_SHELVES).forEach(shelf -> put(shelf, rows.get(shelf)));
+            var changed = new Int2ObjectOpenHashMap<Rows>();
+            for (int shelf = 0; shelf < TOPIC_SHELVES; shelf++) {
+                if (shelves[shelf] == null || shelvedRevisions[shelf] != catalog.shelves().of(shelf)) {
+                    shelvedRevisions[shelf] = catalog.shelves().of(shelf);
+                    changed.put(shelf, Rows.toFill());
+                }
+            }
+            if (!changed.isEmpty()) {
+                gather(catalog.topics(), ShelfRevisions::shelfOf, changed, Rows::topics);
+                gather(catalog.tenants().rows(), row -> ShelfRevisions.shelfOf(row.name()), changed, Rows::tenants);
+                gather(catalog.tenants().aclRows(), row -> ShelfRevisions.shelfOf(row.tenant()), changed, Rows::acls);
+                gather(catalog.groups().rows(), row -> ShelfRevisions.shelfOf(row.group()), changed, Rows::groups);
+                changed.forEach((shelf, rows) -> shelves[shelf] = new Shelf(rows));
+            }
         }
 
-        private static int shelfOf(String name) {
-            return Math.floorMod(name.hashCode(), TOPIC_SHELVES);
-        }
-
-        private void put(int shelf, Rows rows) {
-            shelves[shelf] = new ByteWriter().struct(rows, Rows::write).toArray();
-            digests[shelf] = digest(List.of(shelves[shelf]));
+        private static <R> void gather(
+                Collection<R> all, ToIntFunction<R> shelfOf, Int2ObjectMap<Rows> wanted, Function<Rows, List<R>> list) {
+            for (R row : all) {
+                if (wanted.get(shelfOf.applyAsInt(row)) instanceof Rows rows) {
+                    list.apply(rows).add(row);
+                }
+            }
         }
     }
 
     public byte[] encode() {
         return MetadataFormat.start()
-                .list(shelves, (shelf, o) -> o.bytes(shelf))
-                .toArray();
+                .list(shelves, (shelf, o) -> o.bytes(shelf.bytes())).toArray();
     }
 
     /** Takes any bytes. It needs no stored checksum, since a damaged shelf's digest matches nobody's. */
     public static CatalogImage decode(byte[] bytes) {
         try {
-            List<byte[]> shelves = MetadataFormat.open(bytes).list(ByteReader::bytes);
-            return shelves.size() == SHELVES ? ofShelves(shelves) : EMPTY;
+            List<Shelf> shelves = MetadataFormat.open(bytes).list(in -> new Shelf(in.bytes()));
+            return shelves.size() == SHELVES ? new CatalogImage(shelves) : EMPTY;
         } catch (MalformedException _) {
             return EMPTY;
         }
     }
 
     public List<byte[]> digests() {
-        return digests;
+        return shelves.stream().map(Shelf::digest).toList();
     }
 
     public byte[] fingerprint() {
-        return digest(digests);
+        return digestOf(digests());
     }
 
     /** What the holder of an image with these digests lacks of this one. */
     public Difference beyond(List<byte[]> theirs) {
         return new Difference(
                 IntStream.range(0, SHELVES)
-                        .mapToObj(i -> i < theirs.size() && Arrays.equals(theirs.get(i), digests.get(i))
-                                ? SAME
-                                : shelves.get(i))
+                        .mapToObj(i -> i < theirs.size() && Arrays.equals(theirs.get(i), shelves.get(i).digest()) ? SAME : shelves.get(i).bytes())
                         .toList(),
                 fingerprint());
     }
@@ -224,21 +257,19 @@ public final class CatalogImage {
 
     /** The other image's rows; empty if the difference wasn't taken against this image. */
     public Optional<Rows> rowsWith(Difference difference) {
-        List<byte[]> merged = new ArrayList<>(shelves);
-        List<byte[]> mergedDigests = new ArrayList<>(digests);
+        List<Shelf> merged = new ArrayList<>(shelves);
         for (int i = 0; i < Math.min(SHELVES, difference.shelves().size()); i++) {
             byte[] shelf = difference.shelves().get(i);
             if (shelf.length > 0) {
-                merged.set(i, shelf);
-                mergedDigests.set(i, digest(List.of(shelf)));
+                merged.set(i, new Shelf(shelf));
             }
         }
-        if (!Arrays.equals(digest(mergedDigests), difference.fingerprint())) {
+        if (!Arrays.equals(new CatalogImage(merged).fingerprint(), difference.fingerprint())) {
             return Optional.empty();
         }
         Rows rows = Rows.toFill();
-        for (byte[] shelf : merged) {
-            Rows shelved = new ByteReader(shelf).struct(Rows::read);
+        for (Shelf shelf : merged) {
+ Rows shelved = new ByteReader(shelf.bytes()).struct(Rows::read);
             rows.topics().addAll(shelved.topics());
             rows.tenants().addAll(shelved.tenants());
             rows.routes().addAll(shelved.routes());
@@ -249,7 +280,7 @@ public final class CatalogImage {
     }
 
     /** Tenants choose names and settings, so it must be hard to make two shelves collide on purpose. */
-    private static byte[] digest(List<byte[]> parts) {
+    private static byte[] digestOf(List<byte[]> parts) {
         try {
             MessageDigest sha = MessageDigest.getInstance("SHA-256");
             parts.forEach(sha::update);

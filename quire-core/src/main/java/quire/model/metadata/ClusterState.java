@@ -1,5 +1,7 @@
 package quire.model.metadata;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -265,7 +267,12 @@ public final class ClusterState {
     }
 
     public byte[] snapshot() {
-        return snapshot(Catalog::write, routing.routes(), receipts);
+        return prepareSnapshot().get();
+    }
+
+    /** Only lists the catalog's rows. The supplier encodes them, on any thread, whatever has changed by then. */
+    public Supplier<byte[]> prepareSnapshot() {
+        return prepareSnapshot(catalog.prepareWriting(), routing.routes(), receipts);
     }
 
     /**
@@ -273,21 +280,18 @@ public final class ClusterState {
      * travel as a {@link CatalogImage}. Receipts and deleted names are left out, since only controllers read them.
      */
     public byte[] outline() {
-        return snapshot(Catalog::writeOutline, RouteTable.NONE, new Receipts());
+        return prepareSnapshot(catalog.outline().prepareWriting(), RouteTable.NONE, new Receipts()).get();
     }
 
-    private byte[] snapshot(BiConsumer<Catalog, ByteWriter> catalogWriter, RouteTable routes, Receipts included) {
-        return MetadataFormat.start()
-                .struct(
-                        this,
-                        (_, out) -> out.int64(version)
+    private Supplier<byte[]> prepareSnapshot(Consumer<ByteWriter> rows, RouteTable routes, Receipts included) {
+        ByteWriter before = new ByteWriter().int64(version)
                                 .struct(lineage, Lineage::write)
                                 .int64(clusterId)
                                 .int64(nextProducerId)
                                 .structs(topology().nodes().values(), NodeInfo::write)
                                 .structs(topology().journals(), JournalRow::write)
-                                .structs(routes.all(), Route::write)
-                                .struct(catalog, catalogWriter)
+                                ;
+ ByteWriter after = new ByteWriter()
                                 .structs(included.all(), Receipt::write)
                                 .struct(audit, PieceAudit::write)
                                 .list(List.copyOf(retiredNodes), (node, o) -> o.int32(node))
@@ -295,21 +299,26 @@ public final class ClusterState {
                                 .struct(acceptedLosses, AcceptedLosses::write)
                                 .struct(controllers, Controllers::write)
                                 .struct(versions, Versions::write)
-                                .struct(restoration, Restoration::write))
+                                .struct(restoration, Restoration::write);
+        return () -> MetadataFormat.start()
+                .struct(routes, (_, out) -> out.append(before)
+                        .structs(routes.all(), Route::write)
+                        .struct(rows, Consumer::accept)
+                        .append(after))
                 .toArray();
     }
 
     /** Jumps ahead to a snapshot. Returns false, and does nothing, unless it came from this state. */
     public boolean advanceTo(byte[] snapshot, Observer observer) {
-        return advanceTo(snapshot, CatalogImage.Rows.NONE, observer);
+        return MetadataFormat.open(snapshot).struct(in -> advanceTo(in, null, observer));
     }
 
-    /** The same for an {@link #outline}, and the rows that it left out. */
-    public boolean advanceTo(byte[] snapshot, CatalogImage.Rows leftOut, Observer observer) {
-        return MetadataFormat.open(snapshot).struct(in -> advanceTo(in, leftOut, observer));
+    /** The same for a copy that is still empty, given an {@link #outline} and the rows that it left out. */
+    public boolean startFrom(byte[] outline, Catalog leftOut, Observer observer) {
+        return version == 0 && MetadataFormat.open(outline).struct(in -> advanceTo(in, leftOut, observer));
     }
 
-    private boolean advanceTo(ByteReader in, CatalogImage.Rows leftOut, Observer observer) {
+    private boolean advanceTo(ByteReader in, @Nullable Catalog leftOut, Observer observer) {
         long newVersion = in.int64();
         Lineage newLineage = in.struct(Lineage::read);
         if (newVersion <= version || !newLineage.includes(bookmark(), newVersion)) {
@@ -322,16 +331,18 @@ public final class ClusterState {
         var nodes = new TreeMap<Integer, NodeInfo>();
         in.structs(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
         var topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.structs(JournalRow::read));
-        RouteTable routes = RouteTable.of(Stream.concat(in.structs(Route::read).stream(), leftOut.routes().stream())
-                .toList());
-        List<Route> moved = routes.notIn(routing.routes());
-        publish(
-                topology,
-                routes,
-                Stream.concat(moved.stream(), routing.routes().notIn(routes).stream())
-                        .toList());
-        in.struct(rows -> catalog.advanceTo(rows, leftOut, observer));
-        moved.forEach(observer::routeChanged);
+        RouteTable routes = RouteTable.of(in.structs(Route::read));
+        if (leftOut == null) {
+            List<Route> moved = routes.notIn(routing.routes());
+            publish(topology, routes, Stream.concat(moved.stream(), routing.routes().notIn(routes).stream()).toList());
+            in.struct(rows -> catalog.advanceTo(rows, observer));
+            moved.forEach(observer::routeChanged);
+        } else {
+            publish(topology, leftOut.routes(), List.of());
+            catalog.takeRowsOf(leftOut, observer);
+            in.struct(catalog::readOutline);
+            leftOut.routes().all().forEach(observer::routeChanged);
+        }
         receipts = Receipts.of(in.structs(Receipt::read));
         audit = in.struct(PieceAudit::read);
         retiredNodes = Collections.unmodifiableSet(new TreeSet<>(in.list(ByteReader::int32)));

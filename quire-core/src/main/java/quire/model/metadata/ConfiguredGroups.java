@@ -12,7 +12,12 @@ import java.util.stream.Collectors;
 /** The catalog's rows for the groups that have settings of their own. One thread writes; any may read. */
 public final class ConfiguredGroups {
     private final Map<String, Map<String, GroupSettings>> byTenant = new ConcurrentHashMap<>();
+    private final ShelfRevisions shelves;
     private volatile long version;
+
+    ConfiguredGroups(ShelfRevisions shelves) {
+        this.shelves = shelves;
+    }
 
     /** Rises after each change, so that readers may keep what they have worked out. */
     public long version() {
@@ -49,12 +54,14 @@ public final class ConfiguredGroups {
         rows.compute(row.group(), (_, _) -> row.values().isEmpty() ? null : row);
         if (rows.isEmpty()) {
             byTenant.remove(tenant);
-        }
-        version++;
+ }
+ shelves.raise(row.group());
+ version++;
     }
 
     void removeTenant(String tenant) {
-        if (byTenant.remove(tenant) != null) {
+        if (byTenant.remove(tenant) instanceof Map<String, GroupSettings> rows) {
+ rows.keySet().forEach(shelves::raise);
             version++;
         }
     }

@@ -14,10 +14,20 @@ import org.jspecify.annotations.Nullable;
 public final class Tenants {
     private final Map<String, Tenant> byName = new ConcurrentHashMap<>();
     private final Map<String, TenantAcls> aclsByName = new ConcurrentHashMap<>();
-    private volatile long version;
+    private final ShelfRevisions shelves;
+ private volatile long version;
 
     /** Spares every write a look-up in clusters that have never had a cap. */
     private volatile boolean hasHadRetentionCap;
+
+    Tenants(ShelfRevisions shelves) {
+        this.shelves = shelves;
+    }
+
+    private void noteChange(String name) {
+        shelves.raise(name);
+        version++;
+    }
 
     /** Rises after each change, so that readers may keep what they have worked out. 0 if there has been none. */
     public long version() {
@@ -109,7 +119,7 @@ public final class Tenants {
             hasHadRetentionCap = true;
         }
         Tenant before = byName.put(tenant.name(), tenant);
-        version++;
+ noteChange(tenant.name());
         if (!tenant.equals(before)) {
             observer.tenantChanged(tenant.name());
         }
@@ -122,7 +132,7 @@ public final class Tenants {
         TenantAcls kept = row.acls().isEmpty() ? null : row;
         if (!Objects.equals(kept, aclsByName.get(row.tenant()))) {
             aclsByName.compute(row.tenant(), (_, _) -> kept);
-            version++;
+ noteChange(row.tenant());
             observer.tenantChanged(row.tenant());
         }
     }
@@ -145,8 +155,11 @@ public final class Tenants {
                 .forEach(name -> removeAcls(name, observer));
         laterAcls.forEach(row -> put(row, observer));
         Set<String> kept = later.stream().map(Tenant::name).collect(Collectors.toSet());
-        if (byName.keySet().retainAll(kept)) {
-            version++;
+        for (String name : byName.keySet()) {
+            if (!kept.contains(name)) {
+                byName.remove(name);
+                noteChange(name);
+            }
         }
         later.forEach(tenant -> put(tenant, observer));
     }

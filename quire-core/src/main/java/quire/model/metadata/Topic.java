@@ -1,6 +1,7 @@
 package quire.model.metadata;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashMap;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -36,7 +37,9 @@ public final class Topic {
 
     private static final int INDEX_MASK = (1 << PieceIds.INDEX_BITS) - 1;
 
-    private final String name;
+    private static final long[] NO_ADDITIONS = {};
+
+ private final String name;
     private final String tenant;
     private final long number;
     private final long salt;
@@ -69,7 +72,7 @@ public final class Topic {
             long firstNewProducerId,
             int[] journals,
             Map<String, String> settings) {
-        this(name, number, salt, firstNewProducerId, journals, new long[0], settings, TopicWriters.NONE, 0);
+        this(name, number, salt, firstNewProducerId, journals, NO_ADDITIONS, settings, TopicWriters.NONE, 0);
     }
 
     private Topic(
@@ -89,7 +92,7 @@ public final class Topic {
         this.id = new UUID(salt, salt < 0 ? HashCommon.murmurHash3(salt + name.hashCode()) : number);
         this.firstNewProducerId = firstNewProducerId;
         this.journals = journals;
-        this.additions = additions;
+        this.additions = additions.length == 0 ? NO_ADDITIONS : additions;
         this.settings = Map.copyOf(settings);
         this.writers = writers;
         this.highestBatchLimit =
@@ -182,6 +185,9 @@ public final class Topic {
 
     /** Those besides its own that its partitions' ids have. */
     LongStream addedNumbers() {
+        if (additions.length == 0 && partitionCount() <= INDEX_MASK) {
+            return LongStream.empty();
+        }
         IntStream firstOfSpans = IntStream.rangeClosed(1, spanOf(Math.max(0, partitionCount() - 1)))
                 .map(span -> span << PieceIds.INDEX_BITS);
         return LongStream.concat(Arrays.stream(additions), firstOfSpans.mapToLong(this::partitionId))
@@ -295,9 +301,16 @@ public final class Topic {
                 firstNewProducerId,
                 journals,
                 additions,
-                in.strings(),
+                interned(in.strings()),
                 in.constant(TopicWriters.values()),
                 in.int32());
+    }
+
+    /** Most topics have the same few settings, which would otherwise take more memory than all the rest of a topic. */
+    private static Map<String, String> interned(Map<String, String> settings) {
+        Map<String, String> shared = new HashMap<>();
+        settings.forEach((key, value) -> shared.put(key.intern(), value.intern()));
+        return shared;
     }
 
     static long numericSetting(Map<String, String> settings, String key, long fallback) {

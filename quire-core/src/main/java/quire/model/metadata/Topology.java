@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import java.util.Set;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,6 +20,14 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
 
     public JournalRow journal(int id) {
         return journals.get(id);
+    }
+
+    /**
+     * The nodes whose copies have every journal's latest floor, since they may have to back up the catalog. Any other node is sure to have
+     * only those of its own replicas.
+     */
+    public Set<Integer> keepersOfAllFloors() {
+        return journals.isEmpty() ? Set.of() : Set.copyOf(journals.getFirst().replicas());
     }
 
     /** False for a journal that isn't known yet. */

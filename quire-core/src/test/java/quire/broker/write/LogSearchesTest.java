@@ -38,7 +38,7 @@ class LogSearchesTest {
                     getClass().getClassLoader(), new Class<?>[] {LedJournal.class}, (_, _, _) -> null),
             engine::add,
             new Telemetry(
-                    new EngineConfig(new Member(1, 1, 1), new Address("here", 1), "", List.of(1), 1, 1, 1, 1, 1500)));
+                    new EngineConfig(new Member(1, 1, 1), new Address("here", 1), "", List.of(1), 1, 1, 1, 1, 1, 1500)));
     private final List<Outcome> refusals = new ArrayList<>();
     private int producers;
     private int handedOn;

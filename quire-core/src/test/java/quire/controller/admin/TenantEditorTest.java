@@ -1,5 +1,6 @@
 package quire.controller.admin;
 
+import quire.model.metadata.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -226,7 +227,7 @@ class TenantEditorTest {
 
         var lagging = new ClusterState();
         var rows = CatalogImage.EMPTY.rowsWith(CatalogImage.of(state.catalog()).beyond(List.of()));
-        lagging.advanceTo(state.outline(), rows.orElseThrow(), ClusterState.Observer.NONE);
+        lagging.startFrom(state.outline(), Catalog.of(rows.orElseThrow()), ClusterState.Observer.NONE);
 
         assertThat(lagging.catalog().tenants().idOf("acme").owns(deleted)).isFalse();
         assertThat(lagging.catalog().tenants().all()).isEmpty();

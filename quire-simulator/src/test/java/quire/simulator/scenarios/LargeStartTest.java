@@ -1,0 +1,33 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+
+/** A node whose catalog and partitions take it seconds to go through. */
+class LargeStartTest {
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(4).pool(2, 0).partitionsPerTurn(8).start();
+    private final List<SimulatedPartition> partitions = cluster.createTopic("orders", 64, Map.of());
+    private final SimulatedNode node = cluster.node(3);
+
+    @Test
+    void aStartingNodeTakesOnLargeReplicasOneAtATime() {
+        partitions.forEach(partition -> partition.produce("before"));
+        cluster.runFor(ofSeconds(10));
+
+        node.restart();
+        cluster.runUntil(() -> node.broker().cluster().version() > 0, ofSeconds(5));
+
+        assertThat(node.broker().status().replicas()).hasSizeBetween(1, 2);
+        cluster.healAndSettle();
+        assertThat(node.broker().status().replicas()).hasSize(6);
+        assertThat(partitions).allSatisfy(partition -> assertThat(partition.consumeAll()).containsExactly("before"));
+    }
+}
