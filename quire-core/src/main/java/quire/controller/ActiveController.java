@@ -47,7 +47,6 @@ import quire.protocol.ControlMessage;
 import quire.protocol.ControlMessage.AboutJournal;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
-import quire.protocol.ControlMessage.Commit;
 import quire.protocol.ControlMessage.Ping;
 import quire.protocol.ControlMessage.Pong;
 import quire.protocol.ControlMessage.Yield;

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import quire.model.Network;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.protocol.ControlMessage.Commit;
-import quire.model.Network;
 
 /**
  * Sends a commit to the running nodes. Every busy journal has a new floor every two seconds, so if all nodes got all of those, the

@@ -1,14 +1,14 @@
 package quire.controller;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Supplier;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,7 @@ public final class Controller implements Quorum.Listener {
     private final Network network;
     private final Executor thread;
     private final Executor encoder;
- private final IdFloors floors;
+    private final IdFloors floors;
     private final LongSupplier nanos;
     private final DuplicateIdDetector duplicates;
     private final RollCall rollCall;
@@ -58,9 +58,9 @@ public final class Controller implements Quorum.Listener {
     private final Map<Integer, NodeHello> recentHellos = new TreeMap<>();
 
     /** The nodes for which the catalog is being encoded. They ask again if it takes a second. */
- private final Set<Integer> awaitingCatalog = new HashSet<>();
+    private final Set<Integer> awaitingCatalog = new HashSet<>();
 
- private long tick;
+    private long tick;
     private volatile String haltedFor = "";
     private volatile Map<Integer, List<Integer>> forks = Map.of();
     private ClusterState state = new ClusterState();
@@ -83,13 +83,15 @@ public final class Controller implements Quorum.Listener {
             ControllerConfig config,
             Quorum quorum,
             Network network,
-            Executor thread, Executor encoder, IdFloors floors,
+            Executor thread,
+            Executor encoder,
+            IdFloors floors,
             LongSupplier nanos) {
         this.config = config;
         this.quorum = quorum;
         this.network = network;
         this.thread = thread;
- this.encoder = encoder;
+        this.encoder = encoder;
         this.floors = floors;
         this.nanos = nanos;
         this.duplicates = new DuplicateIdDetector(network);

@@ -21,5 +21,6 @@ public record EngineConfig(
         int windowBytes,
         long catchUpBytesPerSecond,
         int copyReplyBytes,
-        int maxProducers, int partitionsPerTurn,
+        int maxProducers,
+        int partitionsPerTurn,
         long silenceMillis) {}

@@ -44,8 +44,8 @@ public record KafkaConfig(
         private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 4;
         private static final long USUAL_BYTES = Math.min(SHARED_BYTES / 3, 512 << 20);
 
-        public static final Limits USUAL = new Limits(USUAL_BYTES, SHARED_BYTES - 2 * USUAL_BYTES, Duration.ofMinutes(10),
-                Duration.ofSeconds(30));
+        public static final Limits USUAL =
+                new Limits(USUAL_BYTES, SHARED_BYTES - 2 * USUAL_BYTES, Duration.ofMinutes(10), Duration.ofSeconds(30));
 
         /** With as much for fetch sessions as for writes. */
         public Limits(long memoryBytes, Duration idleTimeout, Duration stallTimeout) {

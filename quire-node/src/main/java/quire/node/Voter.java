@@ -73,8 +73,8 @@ final class Voter implements Quorum.Listener {
                 quorum,
                 host,
                 guarded,
- fuse.guard(encoder),
- new IdFloors(System::currentTimeMillis, new SecureRandom()),
+                fuse.guard(encoder),
+                new IdFloors(System::currentTimeMillis, new SecureRandom()),
                 System::nanoTime));
         thread.scheduleWithFixedDelay(
                 () -> step(() -> fuse.run(controller.join()::tick)), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);

@@ -24,7 +24,7 @@ public final class Blueprint {
     long catchUpBytesPerSecond = 1 << 20;
     int copyReplyBytes = 1 << 20;
     int maxProducers = 100_000;
- int partitionsPerTurn = 100_000;
+    int partitionsPerTurn = 100_000;
     IntFunction<StoreConfig> stores = StoreConfig::tiny;
 
     @Nullable
@@ -110,11 +110,11 @@ public final class Blueprint {
     }
 
     public Blueprint partitionsPerTurn(int count) {
- partitionsPerTurn = count;
- return this;
- }
+        partitionsPerTurn = count;
+        return this;
+    }
 
- public Blueprint maxProducers(int count) {
+    public Blueprint maxProducers(int count) {
         maxProducers = count;
         return this;
     }

@@ -29,7 +29,8 @@ public record ControllerTraffic(Map<String, Long> sent, Map<String, Long> receiv
                 .pool(JOURNALS_PER_NODE, 0)
                 .start();
         Map<Integer, SimulatedPartition> byJournal = new TreeMap<>();
-        cluster.createTopic("wide", cluster.blueprint.layout().partitionsTogether() * JOURNALS_PER_NODE * nodes, Map.of())
+        cluster.createTopic(
+                        "wide", cluster.blueprint.layout().partitionsTogether() * JOURNALS_PER_NODE * nodes, Map.of())
                 .forEach(partition -> byJournal.putIfAbsent(partition.journal(), partition));
         cluster.healAndSettle();
         if (byJournal.size() != JOURNALS_PER_NODE * nodes) {
@@ -42,8 +43,9 @@ public record ControllerTraffic(Map<String, Long> sent, Map<String, Long> receiv
             if (second == 0) {
                 cluster.network().meter((envelope, bytes) -> traffic.add(envelope, bytes, controller));
             }
-            List<Attempt> writes =
-                    byJournal.values().stream().map(partition -> partition.produce("busy")).toList();
+            List<Attempt> writes = byJournal.values().stream()
+                    .map(partition -> partition.produce("busy"))
+                    .toList();
             cluster.runFor(ofSeconds(1));
             if (!writes.stream().allMatch(Attempt::wasAcknowledged)) {
                 throw cluster.world.violation("a write wasn't acknowledged within a second");
@@ -55,7 +57,8 @@ public record ControllerTraffic(Map<String, Long> sent, Map<String, Long> receiv
     }
 
     private void add(Envelope envelope, long bytes, int controller) {
-        Map<String, Long> byKind = envelope.from() == controller ? sent : envelope.to() == controller ? received : others;
+        Map<String, Long> byKind =
+                envelope.from() == controller ? sent : envelope.to() == controller ? received : others;
         byKind.merge(envelope.message().getClass().getSimpleName(), bytes, Long::sum);
     }
 

@@ -70,12 +70,16 @@ final class Inspector {
 
     /** Only the floors that the node isn't promised may lag. */
     private static boolean isCurrent(Topology copy, int node, Topology committed) {
-        if (committed.keepersOfAllFloors().contains(node) || copy.journals().size() != committed.journals().size()) {
+        if (committed.keepersOfAllFloors().contains(node)
+                || copy.journals().size() != committed.journals().size()) {
             return copy.equals(committed);
         }
         return copy.nodes().equals(committed.nodes())
-                && committed.journals().stream().allMatch(row -> row.equals(
-                        row.replicas().contains(node) ? copy.journal(row.id()) : copy.journal(row.id()).withFloorAtLeast(row.floor())));
+                && committed.journals().stream()
+                        .allMatch(row -> row.equals(
+                                row.replicas().contains(node)
+                                        ? copy.journal(row.id())
+                                        : copy.journal(row.id()).withFloorAtLeast(row.floor())));
     }
 
     private boolean isWhole(JournalRow row) {

@@ -72,7 +72,7 @@ final class Schedule {
         blueprint.windowBytes = (int) dice.between(4 << 10, 128 << 10);
         blueprint.bucket = TieringWorkload.settings(seed);
         blueprint.partitionsPerTurn = seed % 3 == 0 ? 1 : blueprint.partitionsPerTurn;
- blueprint.copyReplyBytes = blueprint.windowBytes / 4;
+        blueprint.copyReplyBytes = blueprint.windowBytes / 4;
         if (blueprint.nodes > JournalRow.COPIES && dice.chance(0.08)) {
             blueprint.journalsPerNode = 2;
             blueprint.pool(1, 1);

@@ -1,10 +1,10 @@
 package quire.simulator;
 
-import java.util.function.ObjIntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import quire.model.Message;
 import quire.model.codec.ByteReader;
@@ -74,7 +74,7 @@ public final class SimulatedNetwork {
     private final RandomStream[] streams;
     private final List<Hold> holds = new ArrayList<>();
     private ObjIntConsumer<Envelope> meter = (_, _) -> {};
- private double loss;
+    private double loss;
     private double duplication;
     private double straggling;
     private long replicationMessages;
@@ -203,7 +203,7 @@ public final class SimulatedNetwork {
         MessageCodec.write(message, out);
         byte[] bytes = out.toArray();
         world.absorb(Arrays.hashCode(bytes));
- meter.accept(new Envelope(from, to, message), bytes.length);
+        meter.accept(new Envelope(from, to, message), bytes.length);
         replicationMessages += message.lane() == Message.Lane.CONTROL || message.lane() == Message.Lane.PROBE ? 0 : 1;
         int link = link(from, to, message.laneIn(sender.broker.cluster().topology()));
         if (streams[link] == null) {

@@ -3,6 +3,7 @@ package quire.bench.load;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,7 @@ final class LoadWorker {
     private final List<ArrivalSchedule> arrivals = new ArrayList<>();
     private final ArrivalSchedule.Sink sink;
     private @Nullable MovingHotLoad movingHotLoad;
-    private int untouched;
+    private final List<LoadPartition> untouched = new ArrayList<>();
     private long nextTickNanos;
 
     LoadWorker(EventLoop loop, Workload workload, Map<Integer, InetSocketAddress> nodes, Meter meter) {
@@ -119,9 +120,10 @@ final class LoadWorker {
         }
     }
 
-    /** Sends one message to every partition. */
+    /** Sends one message to every partition. They are shuffled, or only one client at a time would be at work. */
     void touchAll() {
-        untouched = partitions.size();
+        untouched.addAll(partitions);
+        Collections.shuffle(untouched, new SplittableRandom(workload.seed));
     }
 
     private void tick() {
@@ -133,8 +135,10 @@ final class LoadWorker {
         nextTickNanos = now + TICK_NANOS;
         loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
         try {
-            for (int i = 0; i < TOUCHES_PER_TICK && untouched > 0 && meter.unacknowledged() < TOUCHES_AWAITED; i++) {
-                meter.offer(partitions.get(--untouched), now, 1);
+            for (int i = 0;
+                    i < TOUCHES_PER_TICK && !untouched.isEmpty() && meter.unacknowledged() < TOUCHES_AWAITED;
+                    i++) {
+                meter.offer(untouched.removeLast(), now, 1);
             }
             if (movingHotLoad == null) {
                 arrivals.forEach(stream -> stream.advance(now, sink));

@@ -176,7 +176,8 @@ final class NodeAssembler {
                 scheduler,
                 telemetry,
                 services);
-        journals = new HostedJournals(config, store, givenUp, catalog, assembler::create, writes, scheduler, host::fail);
+        journals =
+                new HostedJournals(config, store, givenUp, catalog, assembler::create, writes, scheduler, host::fail);
         store.listen(journals);
 
         var cache = new CatalogCache(cluster, store::space, maintenance, host);

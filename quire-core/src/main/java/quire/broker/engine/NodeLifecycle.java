@@ -77,9 +77,9 @@ final class NodeLifecycle implements NodeService {
 
     @Override
     public void tick() {
- if (node.journals.hasMoreToHost()) {
- alignJournals();
- }
+        if (node.journals.hasMoreToHost()) {
+            alignJournals();
+        }
         leadershipWait.tick(topology, node.feed.isRegistered());
         reviewServingState();
         node.status.tick(store.space(), store.headroom());

@@ -1,6 +1,5 @@
 package quire.broker.journal;
 
-import quire.spi.EngineConfig;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
@@ -30,6 +29,7 @@ import quire.model.metadata.Topology;
 import quire.protocol.ControlMessage;
 import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
+import quire.spi.EngineConfig;
 import quire.spi.Inbox;
 import quire.spi.NodeService;
 import quire.storage.Replica;
@@ -40,7 +40,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
     private static final Logger LOG = LoggerFactory.getLogger(HostedJournals.class);
 
     private final int self;
- private final int partitionsPerTurn;
+    private final int partitionsPerTurn;
     private final Store store;
     private final QuarantinedReplicas givenUp;
     private final Catalog catalog;
@@ -54,7 +54,8 @@ public final class HostedJournals implements Store.Listener, NodeService {
 
     private boolean hasMoreToHost;
 
- public HostedJournals(EngineConfig config,
+    public HostedJournals(
+            EngineConfig config,
             Store store,
             QuarantinedReplicas givenUp,
             Catalog catalog,
@@ -63,7 +64,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
             SendScheduler scheduler,
             Consumer<String> stopNode) {
         this.self = config.self().node();
- this.partitionsPerTurn = config.partitionsPerTurn();
+        this.partitionsPerTurn = config.partitionsPerTurn();
         this.store = store;
         this.givenUp = givenUp;
         this.catalog = catalog;
@@ -86,8 +87,8 @@ public final class HostedJournals implements Store.Listener, NodeService {
     public void align(Topology topology, int era) {
         givenUp.resumeShelved();
         hasMoreToHost = false;
- long newPartitions = 0;
- Set<Integer> onDisk = Set.copyOf(store.journals());
+        long newPartitions = 0;
+        Set<Integer> onDisk = Set.copyOf(store.journals());
         // Such a journal was made in a history whose loss an operator has accepted.
         store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::giveUp);
         for (JournalRow row : topology.journals()) {
@@ -107,7 +108,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
                 journal.onMetadata(row);
             } else if (belongsHere && !givenUp.contains(row.id())) {
                 // Features go through all of a new replica's partitions.
- if (newPartitions >= partitionsPerTurn) {
+                if (newPartitions >= partitionsPerTurn) {
                     hasMoreToHost = true;
                     continue;
                 }

@@ -1,6 +1,5 @@
 package quire.broker.metadata;
 
-import quire.model.metadata.Catalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import quire.broker.RecalledCatalog;
 import quire.broker.link.NodeMessenger;
 import quire.broker.status.Telemetry;
 import quire.model.Ticks;
+import quire.model.metadata.Catalog;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
@@ -57,7 +57,7 @@ public final class MetadataFeed {
 
     private boolean hasBeenRegistered;
     private boolean isRecalling;
- private boolean isLoading;
+    private boolean isLoading;
     private long tick;
     private long pullAgainTick;
     private int pulledFrom;

@@ -96,11 +96,12 @@ public final class PendingCommit {
             }
         }
         boolean hasNewKeeper = !committed.keepersOfAllFloors().containsAll(view.keepersOfAllFloors());
- for (JournalRow row : journals) {
- if (row.id() >= committed.journals().size()
+        for (JournalRow row : journals) {
+            if (row.id() >= committed.journals().size()
                     || row.version() != committed.journal(row.id()).version()) {
                 changes.add(new Change.PutJournal(row));
-            } else if (hasNewKeeper || row.floor().isAbove(committed.journal(row.id()).floor())) {
+            } else if (hasNewKeeper
+                    || row.floor().isAbove(committed.journal(row.id()).floor())) {
                 changes.add(new Change.RaiseFloor(row.id(), row.floor()));
             }
         }

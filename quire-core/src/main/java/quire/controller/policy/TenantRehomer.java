@@ -136,7 +136,8 @@ final class TenantRehomer {
 
     private void begin(HomeCounts homes) {
         LOG.info("Looking for quiet tenants that should have new homes");
-        scan = new TenantScan(catalog, Math.clamp((int) homes.meanPerJournal() / 2, LEAST_GROUP_LIMIT, LEAST_BATCH / 2));
+        scan = new TenantScan(
+                catalog, Math.clamp((int) homes.meanPerJournal() / 2, LEAST_GROUP_LIMIT, LEAST_BATCH / 2));
         moved = 0;
         passedOver.clear();
     }

@@ -1,23 +1,20 @@
 package quire.model.metadata;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +35,7 @@ public final class Catalog {
     private final Map<Integer, Integer> pinnedByJournal = new ConcurrentHashMap<>();
     private final Int2ObjectMap<LongSet> movedInto = new Int2ObjectOpenHashMap<>();
     private volatile TopicIndex topics = new TopicIndex();
- private volatile RouteTable routes = RouteTable.NONE;
+    private volatile RouteTable routes = RouteTable.NONE;
     private volatile long nextTopicNumber = 1;
     private volatile List<Lineage.Skip> skips = List.of();
     private volatile int partitionCount;
@@ -101,7 +98,7 @@ public final class Catalog {
     }
 
     public @Nullable Topic topic(UUID id) {
-return topics.withId(id);
+        return topics.withId(id);
     }
 
     /** To pair a route with its journal's epoch on another thread, use {@link ClusterState#routing} instead. */
@@ -219,7 +216,7 @@ return topics.withId(id);
     Topic put(Topic topic) {
         revision++;
         Topic before = topics.put(topic);
- shelves.raise(topic);
+        shelves.raise(topic);
         skipNumbersBelow(topic.number() + 1);
         firstProducerIdAfterRebirths = Math.max(firstProducerIdAfterRebirths, topic.firstNewProducerId());
         if (before != null && before.keepsLeaders() != topic.keepsLeaders()) {

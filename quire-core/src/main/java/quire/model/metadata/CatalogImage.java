@@ -1,17 +1,17 @@
 package quire.model.metadata;
 
-import java.util.Collection;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
@@ -96,11 +96,17 @@ public final class CatalogImage {
 
         private Rows sorted() {
             return new Rows(
-                    topics.stream().sorted(Comparator.comparingLong(Topic::number)).toList(),
+                    topics.stream()
+                            .sorted(Comparator.comparingLong(Topic::number))
+                            .toList(),
                     tenants.stream().sorted(Comparator.comparing(Tenant::name)).toList(),
                     routes,
-                    acls.stream().sorted(Comparator.comparing(TenantAcls::tenant)).toList(),
-                    groups.stream().sorted(Comparator.comparing(GroupSettings::group)).toList());
+                    acls.stream()
+                            .sorted(Comparator.comparing(TenantAcls::tenant))
+                            .toList(),
+                    groups.stream()
+                            .sorted(Comparator.comparing(GroupSettings::group))
+                            .toList());
         }
 
         public void write(ByteWriter out) {
@@ -169,10 +175,11 @@ public final class CatalogImage {
         /** Any but the first call is for the catalog's writing thread only. */
         public CatalogImage image() {
             shelveTopicsAndTenants();
- RouteTable routes = catalog.routes();
+            RouteTable routes = catalog.routes();
             for (int shelf = 0; shelf < RouteTable.SHELVES; shelf++) {
                 if (shelvedRoutes == null || !routes.sharesShelf(shelf, shelvedRoutes)) {
-                    shelves[TOPIC_SHELVES + shelf] = new Shelf(new Rows(List.of(), List.of(), routes.onShelf(shelf), List.of()));
+                    shelves[TOPIC_SHELVES + shelf] =
+                            new Shelf(new Rows(List.of(), List.of(), routes.onShelf(shelf), List.of()));
                 }
             }
             shelvedRoutes = routes;
@@ -182,7 +189,8 @@ public final class CatalogImage {
         private void shelveTopicsAndTenants() {
             var changed = new Int2ObjectOpenHashMap<Rows>();
             for (int shelf = 0; shelf < TOPIC_SHELVES; shelf++) {
-                if (shelves[shelf] == null || shelvedRevisions[shelf] != catalog.shelves().of(shelf)) {
+                if (shelves[shelf] == null
+                        || shelvedRevisions[shelf] != catalog.shelves().of(shelf)) {
                     shelvedRevisions[shelf] = catalog.shelves().of(shelf);
                     changed.put(shelf, Rows.toFill());
                 }
@@ -208,7 +216,8 @@ public final class CatalogImage {
 
     public byte[] encode() {
         return MetadataFormat.start()
-                .list(shelves, (shelf, o) -> o.bytes(shelf.bytes())).toArray();
+                .list(shelves, (shelf, o) -> o.bytes(shelf.bytes()))
+                .toArray();
     }
 
     /** Takes any bytes. It needs no stored checksum, since a damaged shelf's digest matches nobody's. */
@@ -233,7 +242,11 @@ public final class CatalogImage {
     public Difference beyond(List<byte[]> theirs) {
         return new Difference(
                 IntStream.range(0, SHELVES)
-                        .mapToObj(i -> i < theirs.size() && Arrays.equals(theirs.get(i), shelves.get(i).digest()) ? SAME : shelves.get(i).bytes())
+                        .mapToObj(i -> i < theirs.size()
+                                        && Arrays.equals(
+                                                theirs.get(i), shelves.get(i).digest())
+                                ? SAME
+                                : shelves.get(i).bytes())
                         .toList(),
                 fingerprint());
     }
@@ -269,7 +282,7 @@ public final class CatalogImage {
         }
         Rows rows = Rows.toFill();
         for (Shelf shelf : merged) {
- Rows shelved = new ByteReader(shelf.bytes()).struct(Rows::read);
+            Rows shelved = new ByteReader(shelf.bytes()).struct(Rows::read);
             rows.topics().addAll(shelved.topics());
             rows.tenants().addAll(shelved.tenants());
             rows.routes().addAll(shelved.routes());

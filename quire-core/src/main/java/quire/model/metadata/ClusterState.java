@@ -1,14 +1,13 @@
 package quire.model.metadata;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
@@ -280,31 +279,34 @@ public final class ClusterState {
      * travel as a {@link CatalogImage}. Receipts and deleted names are left out, since only controllers read them.
      */
     public byte[] outline() {
-        return prepareSnapshot(catalog.outline().prepareWriting(), RouteTable.NONE, new Receipts()).get();
+        return prepareSnapshot(catalog.outline().prepareWriting(), RouteTable.NONE, new Receipts())
+                .get();
     }
 
     private Supplier<byte[]> prepareSnapshot(Consumer<ByteWriter> rows, RouteTable routes, Receipts included) {
-        ByteWriter before = new ByteWriter().int64(version)
-                                .struct(lineage, Lineage::write)
-                                .int64(clusterId)
-                                .int64(nextProducerId)
-                                .structs(topology().nodes().values(), NodeInfo::write)
-                                .structs(topology().journals(), JournalRow::write)
-                                ;
- ByteWriter after = new ByteWriter()
-                                .structs(included.all(), Receipt::write)
-                                .struct(audit, PieceAudit::write)
-                                .list(List.copyOf(retiredNodes), (node, o) -> o.int32(node))
-                                .struct(catalog.forgotten(), ForgottenTopics::write)
-                                .struct(acceptedLosses, AcceptedLosses::write)
-                                .struct(controllers, Controllers::write)
-                                .struct(versions, Versions::write)
-                                .struct(restoration, Restoration::write);
+        ByteWriter before = new ByteWriter()
+                .int64(version)
+                .struct(lineage, Lineage::write)
+                .int64(clusterId)
+                .int64(nextProducerId)
+                .structs(topology().nodes().values(), NodeInfo::write)
+                .structs(topology().journals(), JournalRow::write);
+        ByteWriter after = new ByteWriter()
+                .structs(included.all(), Receipt::write)
+                .struct(audit, PieceAudit::write)
+                .list(List.copyOf(retiredNodes), (node, o) -> o.int32(node))
+                .struct(catalog.forgotten(), ForgottenTopics::write)
+                .struct(acceptedLosses, AcceptedLosses::write)
+                .struct(controllers, Controllers::write)
+                .struct(versions, Versions::write)
+                .struct(restoration, Restoration::write);
         return () -> MetadataFormat.start()
-                .struct(routes, (_, out) -> out.append(before)
-                        .structs(routes.all(), Route::write)
-                        .struct(rows, Consumer::accept)
-                        .append(after))
+                .struct(
+                        routes,
+                        (_, out) -> out.append(before)
+                                .structs(routes.all(), Route::write)
+                                .struct(rows, Consumer::accept)
+                                .append(after))
                 .toArray();
     }
 
@@ -334,7 +336,11 @@ public final class ClusterState {
         RouteTable routes = RouteTable.of(in.structs(Route::read));
         if (leftOut == null) {
             List<Route> moved = routes.notIn(routing.routes());
-            publish(topology, routes, Stream.concat(moved.stream(), routing.routes().notIn(routes).stream()).toList());
+            publish(
+                    topology,
+                    routes,
+                    Stream.concat(moved.stream(), routing.routes().notIn(routes).stream())
+                            .toList());
             in.struct(rows -> catalog.advanceTo(rows, observer));
             moved.forEach(observer::routeChanged);
         } else {

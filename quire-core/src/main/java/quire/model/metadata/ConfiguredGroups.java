@@ -54,14 +54,14 @@ public final class ConfiguredGroups {
         rows.compute(row.group(), (_, _) -> row.values().isEmpty() ? null : row);
         if (rows.isEmpty()) {
             byTenant.remove(tenant);
- }
- shelves.raise(row.group());
- version++;
+        }
+        shelves.raise(row.group());
+        version++;
     }
 
     void removeTenant(String tenant) {
         if (byTenant.remove(tenant) instanceof Map<String, GroupSettings> rows) {
- rows.keySet().forEach(shelves::raise);
+            rows.keySet().forEach(shelves::raise);
             version++;
         }
     }

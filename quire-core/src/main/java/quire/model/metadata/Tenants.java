@@ -15,7 +15,7 @@ public final class Tenants {
     private final Map<String, Tenant> byName = new ConcurrentHashMap<>();
     private final Map<String, TenantAcls> aclsByName = new ConcurrentHashMap<>();
     private final ShelfRevisions shelves;
- private volatile long version;
+    private volatile long version;
 
     /** Spares every write a look-up in clusters that have never had a cap. */
     private volatile boolean hasHadRetentionCap;
@@ -119,7 +119,7 @@ public final class Tenants {
             hasHadRetentionCap = true;
         }
         Tenant before = byName.put(tenant.name(), tenant);
- noteChange(tenant.name());
+        noteChange(tenant.name());
         if (!tenant.equals(before)) {
             observer.tenantChanged(tenant.name());
         }
@@ -132,7 +132,7 @@ public final class Tenants {
         TenantAcls kept = row.acls().isEmpty() ? null : row;
         if (!Objects.equals(kept, aclsByName.get(row.tenant()))) {
             aclsByName.compute(row.tenant(), (_, _) -> kept);
- noteChange(row.tenant());
+            noteChange(row.tenant());
             observer.tenantChanged(row.tenant());
         }
     }

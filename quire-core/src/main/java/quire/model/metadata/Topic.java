@@ -1,9 +1,9 @@
 package quire.model.metadata;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HashMap;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -39,7 +39,7 @@ public final class Topic {
 
     private static final long[] NO_ADDITIONS = {};
 
- private final String name;
+    private final String name;
     private final String tenant;
     private final long number;
     private final long salt;

@@ -1,6 +1,5 @@
 package quire.model.metadata;
 
-import java.util.UUID;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ final class TopicIndex {
             new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
     private final Map<UUID, Topic> byId = new ConcurrentHashMap<>();
- private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
+    private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
 
     List<Topic> of(String tenant) {
@@ -52,11 +52,11 @@ final class TopicIndex {
     }
 
     @Nullable
- Topic withId(UUID id) {
- return byId.get(id);
- }
+    Topic withId(UUID id) {
+        return byId.get(id);
+    }
 
- /** By its own number, or by one that it got as it grew. */
+    /** By its own number, or by one that it got as it grew. */
     @Nullable
     Topic numbered(long number) {
         Topic topic = byNumber.get(number);
@@ -73,7 +73,7 @@ final class TopicIndex {
         Topic before = byNumber.put(topic.number(), topic);
         topic.addedNumbers().forEach(added -> byAddedNumber.put(added, topic));
         byId.put(topic.id(), topic);
- byName.put(topic.name(), topic);
+        byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
         return before;
     }
@@ -84,7 +84,7 @@ final class TopicIndex {
         if (topic != null) {
             topic.addedNumbers().forEach(byAddedNumber::remove);
             byId.remove(topic.id(), topic);
- byName.remove(topic.name(), topic);
+            byName.remove(topic.name(), topic);
             byTenant.remove(new Owned(topic.tenant(), number));
         }
         return topic;

@@ -1,8 +1,8 @@
 package quire.model.metadata;
 
-import java.util.Set;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 

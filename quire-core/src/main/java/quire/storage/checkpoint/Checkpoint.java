@@ -90,7 +90,12 @@ public record Checkpoint(
         }
 
         ReplicaImage with(boolean startWhole, List<ByteBuffer> otherStates) {
-            return new ReplicaImage(key, journal, startWhole, otherStates, uncommitted,
+            return new ReplicaImage(
+                    key,
+                    journal,
+                    startWhole,
+                    otherStates,
+                    uncommitted,
                     installedTransfers,
                     truncations,
                     earlyTrims,
@@ -186,12 +191,12 @@ public record Checkpoint(
         return out.view();
     }
 
-    /** For a frame ahead of the checkpoint, which then leaves the replica's states out. */
-    ByteBuffer encodeOnlyState(ReplicaImage replica) {
-        return writeChanges(List.of(), List.of(), List.of(replica)).view();
+    /** For a frame ahead of the checkpoint, which then leaves those states out. */
+    ByteBuffer encodeOnlyStates(List<ReplicaImage> some) {
+        return writeChanges(List.of(), List.of(), some).view();
     }
 
-    static boolean isOnlyState(ByteBuffer encoded) throws IOException {
+    static boolean isOnlyStates(ByteBuffer encoded) throws IOException {
         ByteReader in = new ByteReader(encoded.duplicate());
         readChanges(in, new HashMap<>(), new HashMap<>());
         return in.isAtEnd();

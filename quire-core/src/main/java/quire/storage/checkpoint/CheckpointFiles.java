@@ -1,17 +1,19 @@
 package quire.storage.checkpoint;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import quire.storage.StoreConfig;
@@ -31,12 +33,14 @@ import quire.storage.runtime.StoreCounters;
  *    8      a {@link Checkpoint}; then the next frame
  * </pre>
  *
- * <p>The first checkpoint's large states come ahead of it, in a frame each, so that no frame grows with the whole store.
+ * <p>The first checkpoint's large states come ahead of it, in frames of their own, and a file that has only those counts for nothing.
+ * So a new pair can be given a few states at each checkpoint, and from then on their changes, while the old pair goes on.
  */
 public final class CheckpointFiles {
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-[ab]\\.checkpoint");
     private static final int FRAME_HEADER_BYTES = FrameCheck.HEADER_BYTES;
-    private static final ValueLayout.OfInt HEADER_FIELD = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfInt HEADER_FIELD =
+            ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int MAX_CHECKPOINTS = 256;
     /** A pair with a large state may have more, since a restart takes no longer over one than over this much of the state. */
     private static final int WHOLE_BYTES_PER_CHECKPOINT = 128 << 10;
@@ -58,6 +62,10 @@ public final class CheckpointFiles {
     private @Nullable String source;
 
     private volatile boolean damaged;
+    private volatile @Nullable Successor successor;
+
+    /** A new pair that lacks its first checkpoint. */
+    private record Successor(List<String> names, long length, Renewal next) {}
 
     public CheckpointFiles(ReservedSpaceDisk disk, StoreConfig config, StoreCounters counters) {
         this.disk = disk;
@@ -169,9 +177,11 @@ public final class CheckpointFiles {
             bodies.add(body);
             length += FRAME_HEADER_BYTES + body.capacity();
             wholeBytes = count == 0 ? length : wholeBytes;
-            count += count == 0 && Checkpoint.isOnlyState(body) ? 0 : 1;
+            count += count == 0 && Checkpoint.isOnlyStates(body) ? 0 : 1;
         }
-        return count == 0 ? null : new Newest(Checkpoint.decodeLast(bodies), name, List.of(), wholeBytes, length, count);
+        return count == 0
+                ? null
+                : new Newest(Checkpoint.decodeLast(bodies), name, List.of(), wholeBytes, length, count);
     }
 
     /** Null if no valid frame starts there. */
@@ -308,10 +318,29 @@ public final class CheckpointFiles {
         return Math.max(wholeBytes, putOffBytes);
     }
 
-    /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
-    boolean wantsWhole() throws IOException {
-        boolean isDue =
-                names.size() < 2 || count >= Math.max(MAX_CHECKPOINTS, wholeBytes / WHOLE_BYTES_PER_CHECKPOINT) || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+    /** Any thread may ask. */
+    boolean isBeingRenewed() {
+        return successor != null;
+    }
+
+    /** It is gradual only while the old pair is sound, and the disk has ample room for both. */
+    Renewal nextRenewal() throws IOException {
+        Successor begun = successor;
+        if (begun == null && !wantsWhole()) {
+            return Renewal.NONE;
+        }
+        if (!damaged && names.size() == 2 && disk.freeBytes() > 3 * length) {
+            return begun == null ? Renewal.BEGIN : begun.next;
+        }
+        abandonSuccessor();
+        return Renewal.AT_ONCE;
+    }
+
+    /** A restart has to read all that the old pair holds. */
+    private boolean wantsWhole() throws IOException {
+        boolean isDue = names.size() < 2
+                || count >= Math.max(MAX_CHECKPOINTS, wholeBytes / WHOLE_BYTES_PER_CHECKPOINT)
+                || length - wholeBytes > Math.max(wholeBytes, smallBytes);
         // The state may have shrunk since it didn't fit.
         return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes, 2));
     }
@@ -328,7 +357,7 @@ public final class CheckpointFiles {
      */
     boolean writeWhole(Checkpoint checkpoint) throws IOException {
         Opening opening = openingOf(checkpoint);
-        putOffBytes = opening.bytes();
+        putOffBytes = opening.bytes() + (successor instanceof Successor begun ? begun.length : 0);
         if (source != null && !hasRoomFor(opening.bytes(), 2)) {
             deleteAllBut(source);
             source = null;
@@ -357,32 +386,70 @@ public final class CheckpointFiles {
         return new Opening(whole, whole.replicas().stream().filter(isLarge).toList(), frameOf(rest.encode()));
     }
 
-    private boolean startFiles(Opening opening, List<String> copies) throws IOException {
-        if (!hasRoomFor(opening.bytes(), copies.size())) {
-            return false;
-        }
-        long end = 0;
-        String stem = HexFormat.of().toHexDigits(opening.whole().sequence());
-        List<String> targets = copies.stream().map(copy -> nameOf(stem, copy)).toList();
+    /**
+     * Gives the new pair some states of the checkpoint that was just appended, or gives that pair up if there is no room.
+     *
+     * @param some whole, or the changes of those that it has
+     */
+    void carryOver(Checkpoint some, boolean areAll) throws IOException {
         try {
-            for (String name : targets) {
-                disk.create(name);
-            }
-            for (Checkpoint.ReplicaImage replica : opening.large()) {
-                end = write(targets, end, frameOf(opening.whole().encodeOnlyState(replica)));
-            }
-            end = write(targets, end, opening.rest());
+            Successor begun = successorFor(some, List.of("a", "b"));
+            long end = write(begun.names, begun.length, frameOf(some.encodeOnlyStates(some.replicas())));
+            Set<Integer> keys =
+                    some.replicas().stream().map(Checkpoint.ReplicaImage::key).collect(Collectors.toSet());
+            successor = new Successor(begun.names, end, new Renewal(areAll, true, keys));
         } catch (DiskFullException e) {
-            delete(targets);
+            abandonSuccessor();
+        }
+    }
+
+    private Successor successorFor(Checkpoint checkpoint, List<String> copies) throws IOException {
+        if (successor instanceof Successor begun) {
+            return begun;
+        }
+        String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
+        var fresh =
+                new Successor(copies.stream().map(copy -> nameOf(stem, copy)).toList(), 0, Renewal.BEGIN);
+        successor = fresh;
+        for (String name : fresh.names) {
+            disk.create(name);
+        }
+        return fresh;
+    }
+
+    private void abandonSuccessor() throws IOException {
+        if (successor instanceof Successor begun) {
+            successor = null;
+            delete(begun.names);
             // A copy that was finished would hide what is appended to the old pair from now on.
             disk.syncDirectory();
+        }
+    }
+
+    private boolean startFiles(Opening opening, List<String> copies) throws IOException {
+        if (!hasRoomFor(opening.bytes(), copies.size())) {
+            abandonSuccessor();
+            return false;
+        }
+        Successor begun;
+        long end;
+        try {
+            begun = successorFor(opening.whole(), copies);
+            end = begun.length;
+            for (Checkpoint.ReplicaImage replica : opening.large()) {
+                end = write(begun.names, end, frameOf(opening.whole().encodeOnlyStates(List.of(replica))));
+            }
+            end = write(begun.names, end, opening.rest());
+        } catch (DiskFullException e) {
+            abandonSuccessor();
             return false;
         }
         delete(names);
-        names = targets;
+        names = begun.names;
+        successor = null;
         source = null;
         length = end;
- wholeBytes = end;
+        wholeBytes = end;
         putOffBytes = 0;
         count = 1;
         check = new FrameCheck();
@@ -392,7 +459,12 @@ public final class CheckpointFiles {
 
     /** The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
     void append(Checkpoint checkpoint) throws IOException {
-        length = write(names, length, frameOf(checkpoint.encode()));
+        try {
+            length = write(names, length, frameOf(checkpoint.encode()));
+        } catch (DiskFullException e) {
+            abandonSuccessor();
+            throw e;
+        }
         count++;
     }
 
@@ -402,14 +474,14 @@ public final class CheckpointFiles {
     }
 
     /** Returns where the frame ends. */
- private long write(List<String> targets, long position, ByteBuffer frame) throws IOException {
+    private long write(List<String> targets, long position, ByteBuffer frame) throws IOException {
         disk.syncDirectory();
         for (String name : targets) {
             disk.write(name, position, frame);
             disk.sync(name);
         }
         counters.indexBytes.add(2L * frame.limit());
- return position + frame.limit();
+        return position + frame.limit();
     }
 
     private void delete(List<String> pair) throws IOException {

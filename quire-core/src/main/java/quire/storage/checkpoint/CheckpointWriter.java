@@ -1,6 +1,5 @@
 package quire.storage.checkpoint;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,7 +7,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import quire.partition.JournalState;
 import quire.storage.index.IndexCursor;
 import quire.storage.index.IndexHealth;
@@ -30,7 +32,7 @@ public final class CheckpointWriter {
     /**
      * What step 1 notes.
      *
-     * @param files all if it is whole, or else those that the last checkpoint lacks or may have too short
+     * @param files all if it may start a new pair, or else those that the last checkpoint lacks or may have too short
      */
     record Inventory(
             List<DataFile> files,
@@ -38,18 +40,18 @@ public final class CheckpointWriter {
             List<IndexRun> runs,
             RetiredFiles.Taken retired,
             IndexHealth.Level health,
-            boolean whole) {}
+            Renewal renewal) {}
 
     /**
      * What step 2 adds. {@code work} and {@code records} are the log's at that moment.
      *
      * @param checkpoint as it would be appended
-     * @param whole the replicas for a new pair of files, if one is wanted
+     * @param forNewPair the replicas for a new pair of files, if one is wanted. Some may be left for later.
      */
     record Draft(
             Inventory inventory,
             Checkpoint checkpoint,
-            List<Checkpoint.ReplicaImage> whole,
+            List<Checkpoint.ReplicaImage> forNewPair,
             List<Memtable.Taken> memtables,
             long work,
             long records) {}
@@ -150,9 +152,9 @@ public final class CheckpointWriter {
 
     Inventory takeInventory() throws IOException {
         compareFiles();
-        boolean whole = pair.wantsWhole();
+        Renewal renewal = pair.nextRenewal();
         DataFiles.Changes changes = files.takeChanges();
-        List<DataFile> named = new ArrayList<>(whole ? files.all() : changes.sorted());
+        List<DataFile> named = new ArrayList<>(renewal.mayFinish() ? files.all() : changes.sorted());
         named.addAll(files.segmentsFrom(growingSegmentAddress));
         return new Inventory(
                 named,
@@ -160,21 +162,27 @@ public final class CheckpointWriter {
                 index.runs(),
                 retired.take(),
                 index.health().level(),
-                whole);
+                renewal);
     }
 
-    /** Encodes some more of the states that the draft needs whole, until it has so many bytes. Returns whether none is left. */
+    /** Encodes some more of the states that the draft must have whole. Returns whether none is left. */
     boolean encodeAhead(Inventory inventory, long enoughBytes) {
+        return encodeSome(
+                contents -> inventory.renewal.equals(Renewal.AT_ONCE) || !goesOnFromLast(contents), enoughBytes);
+    }
+
+    private boolean encodeSome(Predicate<ReplicaContents> isWanted, long enoughBytes) {
         long bytes = 0;
         for (StoredReplica replica : replicas) {
             ReplicaContents contents = replica.tail().contents();
             JournalState state = contents.state();
             boolean isEncoded = encodedAhead.get(contents.key()) instanceof Encoded ahead && ahead.state == state;
-            if (!isEncoded && (inventory.whole || !goesOnFromLast(contents))) {
-                if (bytes >= enoughBytes) {
+            if (!isEncoded && isWanted.test(contents)) {
+                if (bytes >= enoughBytes && state.partitionCount() > 0) {
                     return false;
                 }
-                var encoded = new Encoded(state, state.position(), takeChanges(contents), ByteBuffer.wrap(state.encode()));
+                var encoded =
+                        new Encoded(state, state.position(), takeChanges(contents), ByteBuffer.wrap(state.encode()));
                 encodedAhead.put(contents.key(), encoded);
                 bytes += encoded.whole.capacity();
             }
@@ -191,17 +199,23 @@ public final class CheckpointWriter {
         Seen taken = encodedAhead.get(contents.key()) instanceof Encoded ahead
                 ? new Seen(ahead.state, ahead.position)
                 : seen.get(contents.key());
-        return new Seen(state, state.position()).equals(taken) ? List.of()
+        return new Seen(state, state.position()).equals(taken)
+                ? List.of()
                 : List.of(ByteBuffer.wrap(state.takeChanges()));
     }
 
-    Draft draft(Inventory inventory, long work) {
+    /** @param carriedBytes about how much of the states it adds to a new pair that is made gradually */
+    Draft draft(Inventory inventory, long work, long carriedBytes) {
         encodeAhead(inventory, Long.MAX_VALUE);
+        Set<Integer> carried = inventory.renewal.carried();
+        if (inventory.renewal.isGradual()) {
+            encodeSome(contents -> !carried.contains(contents.key()), carriedBytes);
+        }
         TreeMap<Long, DataFile> dataFiles = new TreeMap<>();
         inventory.files.forEach(file -> dataFiles.put(file.address(), file));
         files.segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
         List<Checkpoint.ReplicaImage> images = new ArrayList<>();
-        List<Checkpoint.ReplicaImage> whole = new ArrayList<>();
+        List<Checkpoint.ReplicaImage> forNewPair = new ArrayList<>();
         List<Checkpoint.TransferImage> transfers = new ArrayList<>();
         List<Memtable.Taken> memtables = new ArrayList<>();
         Map<Integer, Seen> nowSeen = new HashMap<>();
@@ -211,10 +225,14 @@ public final class CheckpointWriter {
             Checkpoint.ReplicaImage latest = latestChanges(replica.tail());
             if (encodedAhead.get(contents.key()) instanceof Encoded ahead) {
                 var alone = latest.with(true, concat(List.of(ahead.whole), latest.states()));
-                whole.add(alone);
-                images.add(goesOnFromLast(contents) ? latest.with(false, concat(ahead.changes, latest.states())) : alone);
+                forNewPair.add(alone);
+                images.add(
+                        goesOnFromLast(contents) ? latest.with(false, concat(ahead.changes, latest.states())) : alone);
             } else {
                 images.add(latest);
+                if (carried.contains(contents.key())) {
+                    forNewPair.add(latest);
+                }
             }
             if (contents.resumable() instanceof Transfer transfer) {
                 transfers.add(new Checkpoint.TransferImage(contents.key(), transfer, contents.transferBytes()));
@@ -223,7 +241,7 @@ public final class CheckpointWriter {
             nowSeen.put(contents.key(), new Seen(contents.state(), replica.committedEnd()));
         }
         seen = nowSeen;
- encodedAhead.clear();
+        encodedAhead.clear();
         var checkpoint = new Checkpoint(
                 log.identity(),
                 nextSequence++,
@@ -237,7 +255,7 @@ public final class CheckpointWriter {
                 images,
                 transfers);
         noteSegments(checkpoint.files());
-        return new Draft(inventory, checkpoint, whole, memtables, work, log.records());
+        return new Draft(inventory, checkpoint, forNewPair, memtables, work, log.records());
     }
 
     private static List<ByteBuffer> concat(List<ByteBuffer> first, List<ByteBuffer> then) {
@@ -247,7 +265,11 @@ public final class CheckpointWriter {
     private Checkpoint.ReplicaImage latestChanges(JournalTail tail) {
         ReplicaContents contents = tail.contents();
         return new Checkpoint.ReplicaImage(
-                contents.key(), contents.journal(), false, takeChanges(contents), tail.uncommittedExtents(),
+                contents.key(),
+                contents.journal(),
+                false,
+                takeChanges(contents),
+                tail.uncommittedExtents(),
                 contents.installedTransfers(),
                 contents.truncations(),
                 contents.earlyTrims(),
@@ -266,14 +288,26 @@ public final class CheckpointWriter {
         if (!entries.isEmpty() && !isIndexed) {
             draft.checkpoint.runs().add(index.add(new MergedCursor(entries)));
         }
-        // No file is deleted without a checkpoint, so a whole one that doesn't fit must not hold up the rest.
-        if (!draft.inventory.whole || !writeWhole(draft.checkpoint.with(draft.whole))) {
-            pair.append(draft.checkpoint);
-        }
+        save(draft.checkpoint, draft.inventory.renewal, draft.checkpoint.with(draft.forNewPair));
         retired.empty(draft.inventory.retired);
     }
 
-    private boolean writeWhole(Checkpoint whole) throws IOException {
-        return pair.writeWhole(whole) || pair.isDamaged() && pair.goOnWithOneFile(whole);
+    /** No file is deleted without a checkpoint, so a new pair that doesn't fit must not hold up the old one. */
+    private void save(Checkpoint changes, Renewal renewal, Checkpoint forNewPair) throws IOException {
+        boolean standsAlone = renewal.carried().isEmpty();
+        // An earlier try may have found the disk full, and given up the new pair.
+        boolean isUsable = standsAlone || pair.isBeingRenewed();
+        boolean hasAll = forNewPair.replicas().size() == changes.replicas().size();
+        if (renewal.mayFinish() && isUsable && hasAll) {
+            if (!pair.writeWhole(forNewPair)
+                    && !(standsAlone && pair.isDamaged() && pair.goOnWithOneFile(forNewPair))) {
+                pair.append(changes);
+            }
+        } else {
+            pair.append(changes);
+            if (renewal.isGradual() && isUsable) {
+                pair.carryOver(forNewPair, hasAll);
+            }
+        }
     }
 }

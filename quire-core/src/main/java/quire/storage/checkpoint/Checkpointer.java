@@ -17,7 +17,7 @@ import quire.storage.runtime.TaskRunner;
  * <ol>
  *   <li>The background thread notes which files are in use, and which are {@link RetiredFiles}.
  *   <li>The engine thread notes the replicas' states. They are no older than the trims that retired those files.
- *       If it has large states to encode whole, it takes a turn for each.
+ *       If it must encode several large states whole, it takes a tick for each.
  *   <li>The log is flushed up to that moment.
  *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the retired files.
  * </ol>
@@ -38,6 +38,7 @@ public final class Checkpointer {
     private final StoreConfig config;
 
     private boolean running;
+    private @Nullable Inventory awaitingStates;
     private @Nullable Draft awaitingFlush;
     private @Nullable Draft awaitingSpace;
     private long doneWork;
@@ -69,7 +70,7 @@ public final class Checkpointer {
 
     /** Does all the steps on the calling thread, for a store that is still being opened. */
     public void checkpointNow() throws IOException {
-        Draft draft = writer.draft(writer.takeInventory(), work());
+        Draft draft = writer.draft(writer.takeInventory(), work(), Long.MAX_VALUE);
         writer.write(draft);
         finish(draft);
     }
@@ -88,6 +89,9 @@ public final class Checkpointer {
     }
 
     public void tick(long nowMillis, boolean isShortOfSpace) {
+        if (awaitingStates != null) {
+            draftSome(awaitingStates);
+        }
         if (awaitingSpace != null) {
             awaitingFlush = awaitingSpace;
             awaitingSpace = null;
@@ -98,7 +102,11 @@ public final class Checkpointer {
             tasks.inBackground(pair::compareAll);
         }
 
-        boolean changed = replayWork() > 0 || pair.isDamaged() || retired.bytes() > 0 || writer.hasNewCommits();
+        boolean changed = replayWork() > 0
+                || pair.isDamaged()
+                || pair.isBeingRenewed()
+                || retired.bytes() > 0
+                || writer.hasNewCommits();
         if (running || !changed || nowMillis < cleanAtMillis) {
             cleanAtMillis = nowMillis;
         } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
@@ -132,20 +140,21 @@ public final class Checkpointer {
 
     private void start() {
         running = true;
-        tasks.inBackground(() -> draftInTurns(writer.takeInventory()));
+        tasks.inBackground(() -> {
+            Inventory inventory = writer.takeInventory();
+            tasks.onEngine(() -> draftSome(inventory));
+        });
     }
 
-    private void draftInTurns(Inventory inventory) {
-        tasks.onEngine(() -> {
-            if (writer.encodeAhead(inventory, config.checkpointBytes() / 32)) {
-                awaitingFlush = writer.draft(inventory, work());
-                log.flush();
-                noteFlush();
-            } else {
-                // By way of another thread, so that the engine reads its sockets in between.
-                tasks.inBackground(() -> draftInTurns(inventory));
-            }
-        });
+    /** The rest waits for a tick. The engine runs dozens of tasks in a row, and would read no socket between these. */
+    private void draftSome(Inventory inventory) {
+        awaitingStates = inventory;
+        if (writer.encodeAhead(inventory, config.checkpointBytes() / 4)) {
+            awaitingStates = null;
+            awaitingFlush = writer.draft(inventory, work(), config.checkpointBytes() / 32);
+            log.flush();
+            noteFlush();
+        }
     }
 
     private void finish(Draft draft) {

@@ -1,8 +1,8 @@
 package quire.storage.disk;
 
-import java.lang.foreign.MemorySegment;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
 
@@ -47,7 +47,7 @@ public interface Disk extends AutoCloseable {
 
     /** The start of a file that nobody is changing, without a copy if possible. It lasts as long as the arena. */
     default MemorySegment view(String name, long length, Arena arena) throws IOException {
- return MemorySegment.ofBuffer(read(name, 0, Math.toIntExact(length)));
+        return MemorySegment.ofBuffer(read(name, 0, Math.toIntExact(length)));
     }
 
     /** Up to {@code length} bytes, ready to be read. */

@@ -37,8 +37,8 @@ class LogSearchesTest {
             (LedJournal) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {LedJournal.class}, (_, _, _) -> null),
             engine::add,
-            new Telemetry(
-                    new EngineConfig(new Member(1, 1, 1), new Address("here", 1), "", List.of(1), 1, 1, 1, 1, 1, 1500)));
+            new Telemetry(new EngineConfig(
+                    new Member(1, 1, 1), new Address("here", 1), "", List.of(1), 1, 1, 1, 1, 1, 1500)));
     private final List<Outcome> refusals = new ArrayList<>();
     private int producers;
     private int handedOn;

@@ -1,6 +1,5 @@
 package quire.controller.admin;
 
-import quire.model.metadata.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import quire.model.metadata.Address;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
+import quire.model.metadata.Catalog;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;

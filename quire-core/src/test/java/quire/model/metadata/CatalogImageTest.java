@@ -60,7 +60,8 @@ class CatalogImageTest {
     @Test
     void aCopyThatStartsFromAnImageHasEveryRowAndCountAndTellsOfEveryTopic() {
         CatalogImage image = CatalogImage.of(catalog);
-        Catalog loaded = Catalog.of(CatalogImage.EMPTY.rowsWith(image.beyond(List.of())).orElseThrow());
+        Catalog loaded =
+                Catalog.of(CatalogImage.EMPTY.rowsWith(image.beyond(List.of())).orElseThrow());
         var copy = new ClusterState();
         List<Topic> told = new ArrayList<>();
 
@@ -99,8 +100,8 @@ class CatalogImageTest {
     private Change newTopic(String tenant) {
         long number = catalog.nextTopicNumber();
         int[] journals = random.ints(3, 0, 4).toArray();
-        return new Change.PutTopic(
-                new Topic(tenant + ".topic" + number, number, 1, number, journals, Map.of()).withWriters(TopicWriters.FRAGILE));
+        return new Change.PutTopic(new Topic(tenant + ".topic" + number, number, 1, number, journals, Map.of())
+                .withWriters(TopicWriters.FRAGILE));
     }
 
     private void commit(Change change) {

@@ -13,8 +13,10 @@ class PartitionLimitsTest {
 
     @Test
     void aClusterTakesTenMillionPartitionsAndNoMore() {
-        assertThat(check(0, 10, new PartitionLimits.Counts(999_999, 9_999_990)).isOk()).isTrue();
-        assertThat(check(0, 11, new PartitionLimits.Counts(999_999, 9_999_990)).message()).contains("at most 10000000 partitions");
+        assertThat(check(0, 10, new PartitionLimits.Counts(999_999, 9_999_990)).isOk())
+                .isTrue();
+        assertThat(check(0, 11, new PartitionLimits.Counts(999_999, 9_999_990)).message())
+                .contains("at most 10000000 partitions");
     }
 
     @Test

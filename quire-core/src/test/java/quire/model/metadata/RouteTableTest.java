@@ -68,7 +68,8 @@ class RouteTableTest {
 
         var difference = CatalogImage.of(state.catalog()).beyond(saved.digests());
         ClusterState restarted = new ClusterState();
-        restarted.startFrom(state.outline(), Catalog.of(saved.rowsWith(difference).orElseThrow()), ClusterState.Observer.NONE);
+        restarted.startFrom(
+                state.outline(), Catalog.of(saved.rowsWith(difference).orElseThrow()), ClusterState.Observer.NONE);
 
         assertThat(difference.shelves())
                 .filteredOn(shelf -> shelf.length > 0)

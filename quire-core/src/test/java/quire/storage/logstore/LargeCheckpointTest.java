@@ -8,8 +8,11 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.entry.Payload;
 import quire.storage.StoreConfig;
 
@@ -23,7 +26,8 @@ class LargeCheckpointTest {
 
     LargeCheckpointTest() throws IOException {
         for (ModelledJournal journal : workload.journals) {
-            journal.append(new Payload.OpenPartitions(LongStream.rangeClosed(1, PARTITIONS).boxed().toList()));
+            journal.append(new Payload.OpenPartitions(
+                    LongStream.rangeClosed(1, PARTITIONS).boxed().toList()));
             journal.replica().commit(journal.replica().end());
         }
         workload.running().runFor(10_000);
@@ -45,13 +49,14 @@ class LargeCheckpointTest {
         var allocated = new LongSummaryStatistics();
         String old = firstFile();
         callForAWholeCheckpoint();
-        workload.running().tick();
-
         for (int turn = 1; firstFile().equals(old); turn++) {
             assertThat(turn).isLessThan(100);
             workload.running().stepBackground();
             long before = threads.getCurrentThreadAllocatedBytes();
             workload.running().drainForeground();
+            allocated.accept(threads.getCurrentThreadAllocatedBytes() - before);
+            before = threads.getCurrentThreadAllocatedBytes();
+            workload.running().tick();
             allocated.accept(threads.getCurrentThreadAllocatedBytes() - before);
             for (ModelledJournal journal : workload.journals) {
                 journal.produce(turn, 10);
@@ -66,7 +71,8 @@ class LargeCheckpointTest {
     @Test
     void aNewFileThatEndsAfterSomeOfItsStatesIsPassedOver() throws IOException {
         String unfinished = "0fffffffffffffff-a.checkpoint";
-        var firstFrame = workload.disk().read(firstFile(), 0, frameLengths(firstFile()).getFirst());
+        var firstFrame =
+                workload.disk().read(firstFile(), 0, frameLengths(firstFile()).getFirst());
         workload.disk().create(unfinished);
         workload.disk().write(unfinished, 0, firstFrame);
         workload.disk().sync(unfinished);
@@ -74,7 +80,53 @@ class LargeCheckpointTest {
 
         workload.crashAndCheck();
 
-        assertThat(workload.journals).allMatch(journal -> journal.replica().state().partitionCount() == PARTITIONS);
+        assertThat(workload.journals)
+                .allMatch(journal -> journal.replica().state().partitionCount() == PARTITIONS);
+    }
+
+    @ParameterizedTest(name = "at its checkpoint {0}")
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aCrashWhileANewPairIsBeingMadeLosesNothing(int checkpoints) throws IOException {
+        String old = firstFile();
+        writeUntilANewPairIsBegun();
+        IntStream.range(1, checkpoints).forEach(_ -> writeAndTick());
+
+        assertThat(workload.files(".checkpoint")).hasSize(checkpoints < 4 ? 4 : 2);
+        assertThat(firstFile().equals(old)).isEqualTo(checkpoints < 4);
+        workload.crashAndCheck();
+    }
+
+    @ParameterizedTest(name = "after its checkpoint {0}")
+    @ValueSource(ints = {1, 2, 3})
+    void aDiskThatFillsWhileANewPairIsBeingMadeLosesNothing(int checkpoints) throws IOException {
+        writeUntilANewPairIsBegun();
+        IntStream.range(1, checkpoints).forEach(_ -> writeAndTick());
+
+        workload.disk().setCapacity(workload.disk().usedBytes());
+        writeAndTick();
+
+        assertThat(workload.files(".checkpoint")).hasSize(2);
+        assertThat(workload.running().failures).isEmpty();
+        workload.crashAndCheck();
+    }
+
+    private void writeUntilANewPairIsBegun() {
+        for (int ticks = 0; workload.files(".checkpoint").size() == 2; ticks++) {
+            assertThat(ticks).isLessThan(20_000);
+            if (ticks % 50 == 0) {
+                writeAndTick();
+            } else {
+                workload.running().runFor(100);
+            }
+        }
+    }
+
+    /** While a new pair is being made, each tick brings a checkpoint. */
+    private void writeAndTick() {
+        for (ModelledJournal journal : workload.journals) {
+            journal.produce(1 + workload.random.nextInt(PARTITIONS), 10);
+        }
+        workload.running().runFor(100);
     }
 
     private void callForAWholeCheckpoint() throws IOException {

@@ -38,7 +38,8 @@ class FloorTrafficTest {
         cluster.runFor(ofSeconds(30));
 
         assertThat(cluster.topology().keepersOfAllFloors())
-                .allSatisfy(node -> assertThat(cluster.node(node).broker().cluster().topology())
-                        .isEqualTo(cluster.topology()));
+                .allSatisfy(
+                        node -> assertThat(cluster.node(node).broker().cluster().topology())
+                                .isEqualTo(cluster.topology()));
     }
 }

@@ -28,6 +28,7 @@ class LargeStartTest {
         assertThat(node.broker().status().replicas()).hasSizeBetween(1, 2);
         cluster.healAndSettle();
         assertThat(node.broker().status().replicas()).hasSize(6);
-        assertThat(partitions).allSatisfy(partition -> assertThat(partition.consumeAll()).containsExactly("before"));
+        assertThat(partitions)
+                .allSatisfy(partition -> assertThat(partition.consumeAll()).containsExactly("before"));
     }
 }

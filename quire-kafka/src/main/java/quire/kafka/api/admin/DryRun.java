@@ -22,10 +22,10 @@ final class DryRun {
     DryRun(ClusterState cluster) {
         this.cluster = cluster;
         this.catalog = cluster.catalog();
-    this.counts = PartitionLimits.Counts.of(catalog);
- }
+        this.counts = PartitionLimits.Counts.of(catalog);
+    }
 
- List<AdminResult> judge(List<AdminCommand> commands) {
+    List<AdminResult> judge(List<AdminCommand> commands) {
         int most = AdminCallers.mostCommandsAtOnce(AdminCallers.of(commands, catalog), catalog.tenants());
         return commands.size() > most
                 ? Collections.nCopies(commands.size(), AdminCallers.tooMany(most))
@@ -45,13 +45,7 @@ final class DryRun {
 
     private AdminResult add(String topic, int had, int wanted) {
         AdminResult result = PartitionLimits.check(
-                topic,
-                had,
-                wanted,
-                counts,
-                this::partitionsOf,
-                catalog.tenants(),
-                cluster.topology());
+                topic, had, wanted, counts, this::partitionsOf, catalog.tenants(), cluster.topology());
         if (result.isOk()) {
             counts = counts.afterGrowth(had, wanted);
             partitionsByTenant.computeIfPresent(Topic.tenantOf(topic), (_, count) -> count + wanted - had);

@@ -1,10 +1,10 @@
 package quire.kafka.api.fetch;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The memory for cursors that a node's sessions share. A fetch that doesn't fit is still served, and overdraws it until
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class CursorAllowance {
     private static final Logger LOG = LoggerFactory.getLogger(CursorAllowance.class);
 
- /** With its name, its watch and their table entries. */
+    /** With its name, its watch and their table entries. */
     private static final int CURSOR_BYTES = 400;
 
     /** A fetch this small is served however full the allowance is, unless it is a tenant's that has plenty already. */
@@ -22,7 +22,7 @@ public final class CursorAllowance {
     private final long total;
     private final Object2LongMap<String> byTenant = new Object2LongOpenHashMap<>();
     private long spare;
- private boolean hasWarned;
+    private boolean hasWarned;
 
     CursorAllowance(long memoryBytes) {
         total = memoryBytes / CURSOR_BYTES;

@@ -19,7 +19,8 @@ import quire.system.neighbours.wire.Dialler;
 @Command(
         name = "quiet-tenant",
         mixinStandardHelpOptions = true,
-        description = "Measures a quiet tenant on a secure local cluster. Prints each operation's median and p99, in ms.")
+        description =
+                "Measures a quiet tenant on a secure local cluster. Prints each operation's median and p99, in ms.")
 public final class QuietTenantCommand implements Callable<Integer> {
     @Option(names = "--tenant", required = true, description = "One that says full names, and has no topics yet.")
     String tenant = "";
@@ -50,8 +51,10 @@ public final class QuietTenantCommand implements Callable<Integer> {
             boolean hasFailed = false;
             for (Operation operation : Operation.values()) {
                 Samples samples = measured.of(operation);
-                System.out.printf(Locale.ROOT, "%s %.2f %.2f%n", operation.heading, samples.percentile(50), samples.p99());
-                samples.errors().forEach((why, count) -> System.err.println(operation.heading + ": " + count + " × " + why));
+                System.out.printf(
+                        Locale.ROOT, "%s %.2f %.2f%n", operation.heading, samples.percentile(50), samples.p99());
+                samples.errors()
+                        .forEach((why, count) -> System.err.println(operation.heading + ": " + count + " × " + why));
                 hasFailed |= samples.unfinished() > 0 || !samples.errors().isEmpty();
             }
             return hasFailed ? 1 : 0;
