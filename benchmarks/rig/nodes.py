@@ -12,6 +12,7 @@ from failover.cluster import Cluster, until
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / "dist/quire/bin/quire"
+JAVA = ["bash", "-c", '. "$0" && exec "$JAVA_HOME/bin/java" "$@"', ROOT / "bin/find-jdk"]
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -73,7 +74,7 @@ def is_running(pid):
 
 
 class PinnedCluster(Cluster):
-    def __init__(self, options, cores_by_node, java_opts, secure=False, flush_micros=0):
+    def __init__(self, options, cores_by_node, java_opts, secure=False, flush_micros=0, racks=0):
         """A flush is made to take flush_micros only if the data is in memory: a real disk's are left alone."""
         super().__init__(options, len(cores_by_node))
         self.secure = secure
@@ -87,11 +88,12 @@ class PinnedCluster(Cluster):
             )
             environment += f" LD_PRELOAD={shlex.quote(str(library))}"
         # `quire cluster up` calls this as `quire node --id N ...`.
+        rack = f" --set rack=rack$(($3 % {racks}))" if racks else ""
         self.launcher = Path(self.tools.name, "quire")
         self.launcher.write_text(
             "#!/bin/bash\n"
             f"cores=(- {' '.join(map(listed, cores_by_node))})\n"
-            f'{environment} exec taskset -c "${{cores[$3]}}" {shlex.quote(str(options.quire))} "$@"\n'
+            f'{environment} exec taskset -c "${{cores[$3]}}" {shlex.quote(str(options.quire))} "$@"{rack}\n'
         )
         self.launcher.chmod(0o755)
 
@@ -121,11 +123,11 @@ def add_node_options(parser, cores_each):
     parser.add_argument("--flush-us", type=int, default=250, help="how long a flush sleeps, if the data is in memory")
 
 
-def separate_nodes(options, secure):
+def separate_nodes(options, secure, racks=0):
     """A cluster as add_node_options describes it."""
     cores, _ = split_cores(options.nodes * options.node_cores)
     each = options.node_cores
     sets = [cores if options.crowd else cores[node * each :][:each] for node in range(options.nodes)]
     return PinnedCluster(
-        options, sets, f"-XX:ActiveProcessorCount={max(2, each)} -Xms2g -Xmx2g", secure, options.flush_us
+        options, sets, f"-XX:ActiveProcessorCount={max(2, each)} -Xms2g -Xmx2g", secure, options.flush_us, racks
     )

@@ -1,10 +1,12 @@
-// client.js produce|consume|transact TOPIC bootstrap.servers=NODES [impatient]
+// client.js produce|consume|transact TOPIC bootstrap.servers=NODES [impatient] [client.rack=RACK]
 // See StockClient.java for what it reads and prints.
 const readline = require('node:readline')
 const { CompressionTypes, Kafka, Partitioners, logLevel } = require('kafkajs')
 const wrappers = require('./impatient')
 
-const [verb, topic, bootstrap, impatient] = process.argv.slice(2)
+const [verb, topic, bootstrap, ...settings] = process.argv.slice(2)
+const impatient = settings.includes('impatient')
+const rackId = settings.find(setting => setting.startsWith('client.rack='))?.split('=')[1]
 const config = {
   brokers: bootstrap.split('=')[1].split(','),
   logLevel: logLevel.WARN,
@@ -34,7 +36,7 @@ async function run(consumer) {
 }
 
 async function consume() {
-  const group = { groupId: topic }
+  const group = { groupId: topic, rackId }
   const consumer = impatient ? wrappers.consumer(config, group, run) : new Kafka(config).consumer(group)
   let leaving
   const leave = () => (leaving ??= consumer.disconnect().then(() => process.exit(0)))

@@ -42,7 +42,7 @@ public interface ClusterView {
 
     /** Called on the engine thread, so each method must be quick and must not block. */
     interface Listener {
-        /** A partition of a journal led here has new committed messages. */
+        /** A partition of a journal that is read here has new committed messages. */
         default void committed(long partitionId) {}
 
         /** A partition has left a journal led here, and its next leader has had time to hear; or it has arrived in one. */
@@ -50,6 +50,9 @@ public interface ClusterView {
 
         /** {@link LeaderLookup#led} now gives something else for this journal. */
         default void leadershipChanged(int journal) {}
+
+        /** Whoever reads what {@link LeaderLookup#followed} gave for this journal should look again. */
+        default void followingChanged(int journal) {}
 
         /** A node's or a journal's row has changed. */
         default void topologyChanged() {}

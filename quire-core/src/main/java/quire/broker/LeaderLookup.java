@@ -11,6 +11,11 @@ public interface LeaderLookup extends ClusterView {
     @Nullable
     LedJournal led(int journal);
 
+    /** Null unless the journal is hot, and this node has a rack and follows it in sync. */
+    default @Nullable ReadableJournal followed(int journal) {
+        return null;
+    }
+
     /** Whether {@link #cluster} names this node as the journal's leader, but is probably wrong and won't be put right. */
     default boolean hasStoodDown(int journal) {
         return servingState() == ServingState.CONTROLLER_UNREACHABLE

@@ -23,7 +23,8 @@ public final class MessageCodec {
                             ControlKinds.FAMILY,
                             HistoryKinds.FAMILY,
                             StoredBytesKinds.FAMILY,
-                            FrontEndKinds.FAMILY),
+                            FrontEndKinds.FAMILY,
+                            FollowerReadKinds.FAMILY),
                     Features.ALL.stream().flatMap(feature -> feature.messages().stream()))
             .toList();
 

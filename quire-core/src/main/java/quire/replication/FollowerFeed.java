@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quire.model.Headroom;
 import quire.model.Network;
+import quire.model.Ticks;
 import quire.model.entry.Entry;
 import quire.model.entry.JournalLog;
 import quire.model.metadata.JournalRow;
@@ -22,6 +23,7 @@ final class FollowerFeed {
     private static final int MAX_APPEND_BYTES = 512 << 10;
     private static final int MAX_UNFLUSHED_BYTES = 4 << 20;
     private static final int REPEAT_TICKS = 3;
+    private static final int READERS_TICKS = 3 * Ticks.PER_SECOND;
     private static final long UNKNOWN = -1;
 
     private record Sent(long end, int bytes) {}
@@ -46,6 +48,8 @@ final class FollowerFeed {
     private long gapStart = UNKNOWN;
 
     private long sentRound;
+    private long sentCommittedEnd;
+    private int readersTicksLeft;
     private long knownCommittedEnd;
     private int ticksSinceExchange;
 
@@ -105,6 +109,10 @@ final class FollowerFeed {
         }
     }
 
+    void noteReaders() {
+        readersTicksLeft = READERS_TICKS;
+    }
+
     boolean hasSentEverything() {
         return nextPosition == log.end();
     }
@@ -126,7 +134,7 @@ final class FollowerFeed {
             unflushed.add(new Sent(nextPosition, bytes));
             unflushedBytes += bytes;
         }
-        if (sentRound < round) {
+        if (sentRound < round || (readersTicksLeft > 0 && sentCommittedEnd < log.committedEnd())) {
             sendAppend(List.of(), round);
         }
     }
@@ -137,6 +145,7 @@ final class FollowerFeed {
 
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */
     void tick(long round) {
+        readersTicksLeft = Math.max(0, readersTicksLeft - 1);
         if (progress.flushedEnd > gapStart || !isStreaming()) {
             gapStart = UNKNOWN;
         }
@@ -184,6 +193,7 @@ final class FollowerFeed {
                 entries));
         nextPosition += entries.size();
         sentRound = round;
+        sentCommittedEnd = log.committedEnd();
     }
 
     private void send(ReplicationMessage message) {

@@ -74,6 +74,13 @@ public final class JournalLeader {
         return confirmedRound;
     }
 
+    /** Consumers wait at that follower, so for a while it hears of each commit at once. */
+    public void noteReadersAt(int follower) {
+        if (feeds.get(follower) instanceof FollowerFeed feed) {
+            feed.noteReaders();
+        }
+    }
+
     /** Sends what has built up. Called once after a burst of other calls, so that their entries travel together. */
     public void sendNews() {
         if (roundWanted && confirmedRound == own.round) {

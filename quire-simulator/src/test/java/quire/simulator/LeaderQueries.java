@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
+import quire.broker.ReadableJournal;
 import quire.model.OffsetGaps;
 import quire.model.Outcome;
 import quire.model.entry.BatchBytes;
@@ -19,8 +20,8 @@ import quire.model.metadata.Route;
 import quire.spi.LeadershipWait;
 import quire.storage.Replica;
 
-/** Asks one node about one partition, as the front end would by that node's own route, and checks what it answers. */
-record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route route, LedJournal led) {
+/** Asks one node about one partition, as the front end would by that node's own route, and checks what it answers. A follower is only read. */
+record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route route, ReadableJournal led) {
     long startOffset() {
         return led.startOffset(route.pieceId());
     }
@@ -122,6 +123,42 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                         return leads ? Optional.of(texts) : Optional.empty();
                     }));
         };
+    }
+
+    /** As the front end does at a follower. Empty if that sends the consumer to the leader. */
+    CompletableFuture<Optional<List<String>>> fetchAsFollower(long offset, int maxBytes) {
+        long arrival = node.broker().barrier().moment();
+        long startBefore = history().startOffset();
+        long nextBefore = history().nextOffset();
+        boolean wasBehind = startOffset() < startBefore || nextOffset() < nextBefore;
+        return led.confirm()
+                .thenComposeAsync(
+                        _ -> {
+                            if (!stillLeads()
+                                    || !led.hasLedSince(arrival)
+                                    || !led.serves(route)
+                                    || !partition.routeAt(node).equals(route)) {
+                                world().reachIf(wasBehind, Situation.STALE_FOLLOWER_REFUSES_A_FETCH);
+                                return CompletableFuture.completedFuture(Optional.empty());
+                            }
+                            world().reachIf(wasBehind, Situation.FOLLOWER_CATCHES_UP_FOR_A_FETCH);
+                            long start = startOffset();
+                            long next = nextOffset();
+                            boolean isWrong = start < startBefore
+                                    || next < nextBefore
+                                    || start > history().startOffset()
+                                    || next > history().nextOffset();
+                            if (isWrong && isAnswerable()) {
+                                throw world().violation(
+                                                "%s, a follower, said that %s has %d..%d, though it had %d..%d",
+                                                node, partition, start, next, startBefore, nextBefore);
+                            }
+                            return offset < start || offset >= next
+                                    ? CompletableFuture.completedFuture(
+                                            offset == next ? Optional.of(List.of()) : Optional.empty())
+                                    : read(offset, maxBytes).thenApply(Optional::of);
+                        },
+                        new SimulatedLoop(world()));
     }
 
     private CompletableFuture<Boolean> hasLedSince(Broker broker, long moment) {
@@ -226,7 +263,7 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
 
     CompletableFuture<Outcome> trim(long offset) {
         history().onTrimRequest(offset);
-        return led.trim(partition.topic(), route, offset).thenApply(outcome -> {
+        return ((LedJournal) led).trim(partition.topic(), route, offset).thenApply(outcome -> {
             if (outcome == Outcome.OK
                     && history().startOffset() < offset
                     && partition.keepsPromises()
@@ -244,7 +281,8 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
 
     /** The journal, whether or not the partition has left it since. */
     private boolean stillLeads() {
-        return node.isRunning() && node.broker().led(route.journal()) == led;
+        return node.isRunning()
+                && (node.broker().led(route.journal()) == led || node.broker().followed(route.journal()) == led);
     }
 
     private PartitionHistory history() {

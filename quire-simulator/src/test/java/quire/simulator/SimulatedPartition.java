@@ -21,6 +21,7 @@ import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.ProducerConnection;
+import quire.broker.ReadableJournal;
 import quire.broker.Resends;
 import quire.broker.RetryContext;
 import quire.feature.moves.protocol.MoveMessage;
@@ -199,6 +200,14 @@ public final class SimulatedPartition {
     /** The node must claim to lead. */
     LeaderQueries via(SimulatedNode node) {
         return new LeaderQueries(this, node, routeAt(node), requireNonNull(ledBy(node)));
+    }
+
+    /** Empty if the node doesn't serve it as a follower. */
+    public CompletableFuture<Optional<List<String>>> fetchFromFollower(SimulatedNode node, long offset, int maxBytes) {
+        Route route = routeAt(node);
+        return node.isRunning() && node.broker().followed(route.journal()) instanceof ReadableJournal followed
+                ? new LeaderQueries(this, node, route, followed).fetchAsFollower(offset, maxBytes)
+                : CompletableFuture.completedFuture(Optional.empty());
     }
 
     List<SimulatedNode> claimants() {

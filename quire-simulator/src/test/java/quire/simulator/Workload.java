@@ -14,6 +14,7 @@ interface Workload {
                 moves,
                 new UsageWorkload(cluster),
                 new QuotaWorkload(cluster),
+                new FollowerReadWorkload(cluster),
                 new UpgradeWorkload(cluster),
                 new ControllersWorkload(cluster),
                 new PlainProducerWorkload(cluster),

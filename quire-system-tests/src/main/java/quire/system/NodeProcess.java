@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +27,14 @@ public final class NodeProcess {
 
     private final int id;
     private final Placement placement;
-    private final Supplier<List<String>> options;
+    private final IntFunction<List<String>> options;
     private final String javaOptions;
     private final Path log;
     private volatile HttpClient http = HTTP;
     private volatile int port;
     private volatile @Nullable Process process;
 
-    NodeProcess(int id, Placement placement, Supplier<List<String>> options, String javaOptions, Path log) {
+    NodeProcess(int id, Placement placement, IntFunction<List<String>> options, String javaOptions, Path log) {
         this.id = id;
         this.placement = placement;
         this.javaOptions = javaOptions;
@@ -54,7 +54,7 @@ public final class NodeProcess {
     private List<String> command() {
         List<String> arguments = new ArrayList<>(List.of("node", "--id", "" + id, "--data", data().toString()));
         arguments.addAll(List.of("--host", host(), "--port", "" + port()));
-        arguments.addAll(options.get());
+        arguments.addAll(options.apply(id));
         return Stream.concat(placement.wrapper().stream(), Distribution.command(arguments).stream())
                 .toList();
     }

@@ -40,6 +40,7 @@ public final class TestCluster
 
     private final int size;
     private final List<String> settings = new ArrayList<>();
+    private boolean hasRacks;
     private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
     private final List<PortBlock> ports = new ArrayList<>();
     private int controllers = 3;
@@ -57,6 +58,16 @@ public final class TestCluster
 
     public static TestCluster ofNodes(int size) {
         return new TestCluster(size);
+    }
+
+    public TestCluster inThreeRacks() {
+        hasRacks = true;
+        return this;
+    }
+
+    /** Of a cluster {@link #inThreeRacks}. */
+    public static String rackOf(int node) {
+        return "rack" + node % 3;
     }
 
     /** Makes the first {@code count} nodes the founding controllers; the default is three. */
@@ -300,12 +311,16 @@ public final class TestCluster
         return nodes.getLast();
     }
 
-    private List<String> nodeOptions() {
+    private List<String> nodeOptions(int id) {
         String list = controllerNodes().stream()
                 .map(node -> node.id() + "@" + node.address())
                 .collect(Collectors.joining(","));
-        return Stream.concat(Stream.of("--controllers", list), settings.stream())
-                .toList();
+        List<String> options = new ArrayList<>(List.of("--controllers", list));
+        options.addAll(settings);
+        if (hasRacks) {
+            options.addAll(List.of("--set", "rack=" + rackOf(id)));
+        }
+        return options;
     }
 
     private Placement onLoopback(int id) {

@@ -15,6 +15,7 @@ import quire.broker.BrokerStatus;
 import quire.broker.Holdings;
 import quire.broker.Host;
 import quire.broker.LedJournal;
+import quire.broker.ReadableJournal;
 import quire.broker.RecalledCatalog;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
@@ -163,6 +164,11 @@ public final class Engine implements Broker {
     @Override
     public @Nullable LedJournal led(int journal) {
         return node.led.get(journal);
+    }
+
+    @Override
+    public @Nullable ReadableJournal followed(int journal) {
+        return node.followed.get(journal);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package quire.broker.engine;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Host;
 import quire.broker.ServingState;
@@ -50,6 +51,7 @@ import quire.spi.EngineConfig;
 import quire.spi.Feature;
 import quire.spi.PeerCalls;
 import quire.spi.ReadBarrier;
+import quire.storage.Replica;
 import quire.storage.Store;
 
 /** Constructs a node's parts, gives each the things that it uses, and lists them in the order in which they hear events. */
@@ -73,6 +75,7 @@ final class NodeAssembler {
     final WriteDispatcher writes;
     final QuarantinedReplicas givenUp;
     final HostedJournals journals;
+    final FollowedJournals followed;
     final MetadataFeed feed;
     final HeartbeatResponder heartbeat;
     final CatchUpBudget catchUpBudget;
@@ -151,12 +154,14 @@ final class NodeAssembler {
         writes = new WriteDispatcher(cluster, this::hosted, telemetry, host::elapsedNanos);
 
         catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
+        Function<Replica, PartitionReads> readsOf =
+                replica -> new PartitionReads(replica, backlogReads, history, evicted, detachedReads);
         var leaders = new LeaderRoleAssembler(
                 messenger,
                 host,
                 catalog,
                 writePaths,
-                replica -> new PartitionReads(replica, backlogReads, history, evicted, detachedReads),
+                readsOf,
                 delays,
                 telemetry,
                 status::isOutOfTouch,
@@ -238,6 +243,8 @@ final class NodeAssembler {
         features.forEach(feature -> services.add(feature.start(context)));
         services.add(status);
         services.add(journals);
+        followed = new FollowedJournals(context, journals, readsOf, listeners);
+        services.add(followed);
         services.everyTick(lifecycle::resumeQuarantined, writes::tick);
         services.everyTick(
                 () -> store.tick(host.elapsedNanos() / 1_000_000), () -> telemetry.tick(host.elapsedNanos()));

@@ -34,6 +34,11 @@ public final class BrokerListeners implements Broker.Listener, NodeService {
     }
 
     @Override
+    public void followingChanged(int journal) {
+        all.forEach(listener -> listener.followingChanged(journal));
+    }
+
+    @Override
     public void topologyChanged() {
         all.forEach(Broker.Listener::topologyChanged);
     }

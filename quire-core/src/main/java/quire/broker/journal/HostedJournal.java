@@ -52,6 +52,10 @@ public final class HostedJournal {
         return journal.row();
     }
 
+    public LocalJournal local() {
+        return journal;
+    }
+
     public RoleSwitch roles() {
         return roles;
     }

@@ -60,7 +60,7 @@ public final class RoleSwitch {
     }
 
     @Nullable
-    FollowerRole following() {
+    public FollowerRole following() {
         return following;
     }
 

@@ -2,6 +2,7 @@ package quire.kafka.cluster;
 
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.LedJournal;
+import quire.broker.ReadableJournal;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 
@@ -9,7 +10,7 @@ import quire.model.metadata.Topic;
 public sealed interface Location {
     Errors error();
 
-    record Here(Topic topic, int index, Route route, LedJournal journal) implements Location {
+    record Here(Topic topic, int index, Route route, ReadableJournal journal) implements Location {
         @Override
         public Errors error() {
             return Errors.NONE;
@@ -18,6 +19,16 @@ public sealed interface Location {
         /** The leader epoch that clients see. */
         public int epoch() {
             return route.clientEpoch(journal.epoch());
+        }
+
+        /** False if this node only follows the journal. */
+        public boolean isLed() {
+            return journal instanceof LedJournal;
+        }
+
+        /** Only a fetch is ever located at a follower. */
+        public LedJournal led() {
+            return (LedJournal) journal;
         }
 
         public long pieceId() {

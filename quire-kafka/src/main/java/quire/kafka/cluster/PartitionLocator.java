@@ -16,6 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.broker.ReadableJournal;
 import quire.broker.ServingState;
 import quire.kafka.Caller;
 import quire.kafka.FrontDoor;
@@ -197,6 +198,11 @@ public final class PartitionLocator {
     }
 
     public Location locate(PartitionRef partition, int clientEpoch) {
+        return locate(partition, clientEpoch, false);
+    }
+
+    /** @param orFollowed whether a follower will do. It may not have the partition's piece until it has been confirmed. */
+    public Location locate(PartitionRef partition, int clientEpoch, boolean orFollowed) {
         Topic topic = topic(partition.name(), partition.topicId());
         if (topic == null) {
             if (!partition.isById() && !caller.mayName(namespace.toFull(partition.name()))) {
@@ -210,8 +216,11 @@ public final class PartitionLocator {
             return UNKNOWN_NAME;
         }
         Route route = catalog().routeOf(topic, partition.index());
-        LedJournal journal = broker.led(route.journal());
+        ReadableJournal journal = broker.led(route.journal());
         if (journal == null || !journal.serves(route)) {
+            journal = orFollowed ? broker.followed(route.journal()) : null;
+        }
+        if (journal == null) {
             return NOT_LEADER;
         }
         int epoch = route.clientEpoch(journal.epoch());
@@ -394,7 +403,7 @@ public final class PartitionLocator {
     }
 
     private CompletableFuture<List<Location>> confirm(List<Location> found, Executor executor) {
-        Map<LedJournal, CompletableFuture<Boolean>> confirmations = new HashMap<>();
+        Map<ReadableJournal, CompletableFuture<Boolean>> confirmations = new HashMap<>();
         for (Location location : found) {
             if (location instanceof Location.Here here) {
                 confirmations.computeIfAbsent(
@@ -414,7 +423,7 @@ public final class PartitionLocator {
                         executor);
     }
 
-    private boolean isConfirmed(Location.Here here, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
+    private boolean isConfirmed(Location.Here here, Map<ReadableJournal, CompletableFuture<Boolean>> confirmations) {
         return Objects.requireNonNull(confirmations.get(here.journal())).join() && isStillHere(here);
     }
 

@@ -200,6 +200,9 @@ public final class FaultsCommand implements Callable<Integer> {
                 .set("controller.replace.seconds", 0)
                 .javaOptions("-Xmx" + heap);
         settings.forEach(cluster::set);
+        if (workload.racks) {
+            cluster.inThreeRacks();
+        }
         Path file = home.resolve("history.jsonl");
         try (var testbed = new Testbed(cluster, home, needed);
                 var history = new History(file)) {

@@ -34,6 +34,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
+import quire.system.TestCluster;
 import quire.system.history.Event.CommittedOffset;
 import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.LatestOffset;
@@ -60,11 +61,15 @@ final class Probe {
     private final RecordingSession session;
     private final RawConnection connection;
     private final String source;
+    private final int node;
+    private final String rack;
     private final Map<String, List<Integer>> lastLeaderAndEpoch = new HashMap<>();
     private long nextSequence;
     private volatile boolean answered;
 
-    Probe(RecordingSession session, RawConnection connection, String source) {
+    Probe(RecordingSession session, RawConnection connection, String source, int node) {
+        this.node = node;
+        this.rack = session.namesRacks ? TestCluster.rackOf(node) : "";
         this.session = session;
         this.connection = connection;
         this.source = source;
@@ -99,6 +104,7 @@ final class Probe {
                 for (var partition : topic.partitions()) {
                     String name = topic.name() + "-" + partition.partitionIndex();
                     List<Integer> seen = List.of(partition.leaderId(), partition.leaderEpoch());
+                    session.leaders.put(name, partition.leaderId());
                     if (partition.leaderEpoch() >= 0 && !seen.equals(lastLeaderAndEpoch.put(name, seen))) {
                         session.history.add(new LeaderSeen(
                                 session.now(), source, name, partition.leaderId(), partition.leaderEpoch()));
@@ -137,7 +143,10 @@ final class Probe {
             List<TopicPartition> partitions, Function<TopicPartition, Long> offsetOf, int maxWaitMillis) {
         Map<TopicPartition, Long> offsets = partitions.stream().collect(Collectors.toMap(p -> p, offsetOf));
         Map<TopicPartition, Long> leftOut = new HashMap<>();
-        var request = new FetchRequestData().setMaxWaitMs(maxWaitMillis).setMinBytes(maxWaitMillis > 0 ? 1 : 0);
+        var request = new FetchRequestData()
+                .setRackId(rack)
+                .setMaxWaitMs(maxWaitMillis)
+                .setMinBytes(maxWaitMillis > 0 ? 1 : 0);
         byTopic(partitions)
                 .forEach((name, ofTopic) -> request.topics()
                         .add(new FetchTopic()
@@ -159,6 +168,9 @@ final class Probe {
                     } else if (succeeded(answer.errorCode(), askedAt, topic.topic())
                             && answer.records() instanceof MemoryRecords records) {
                         recordRead(partition, from, records);
+                        if (!rack.isEmpty() && answer.highWatermark() >= 0) {
+                            recordEnds(askedAt, partition.toString(), answer);
+                        }
                         if (records.sizeInBytes() == 0 && from < answer.highWatermark()) {
                             leftOut.put(partition, from);
                         }
@@ -167,6 +179,15 @@ final class Probe {
             }
         });
         return leftOut;
+    }
+
+    /** A follower's must be as current as a leader's. */
+    private void recordEnds(long askedAt, String partition, FetchResponseData.PartitionData answer) {
+        recordOffset(askedAt, partition, ListOffsetsRequest.LATEST_TIMESTAMP, answer.highWatermark());
+        recordOffset(askedAt, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP, answer.logStartOffset());
+        if (session.leaders.getOrDefault(partition, node) != node) {
+            session.readsFromFollowers.incrementAndGet();
+        }
     }
 
     void produce(List<TopicPartition> partitions) {

@@ -58,6 +58,16 @@ public final class RecordedWorkload {
     @Option(names = "--queues", description = "Adds a share group whose workers accept, release and reject messages.")
     boolean queues;
 
+    /**
+     * Checks reads from followers. It is off so that earlier seeds keep their placement; its cost was not measured. Use it for any
+     * check of the promises. See journal/decisions/reading-from-followers.md.
+     */
+    @Option(
+            names = "--racks",
+            description =
+                    "Puts the nodes in three racks. Consumers and probes name theirs, and so read from followers.")
+    public boolean racks;
+
     @Option(names = "--no-groups", description = "Runs no consumer groups.")
     boolean noGroups;
 

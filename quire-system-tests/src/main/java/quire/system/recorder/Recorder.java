@@ -51,7 +51,7 @@ public final class Recorder implements AutoCloseable {
 
     /** Returns once every steady partition has taken a write. All nodes must be up, so that each gets its probes. */
     public Recorder(String bootstrap, RecordedWorkload workload, History history) {
-        session = new RecordingSession(bootstrap, history);
+        session = new RecordingSession(bootstrap, history, workload.racks);
         admin = Admin.create(session.clientSettings("admin"));
         topics = new Topics(session, admin, workload);
         Collection<Node> nodes = admin.describeCluster()
@@ -317,7 +317,7 @@ public final class Recorder implements AutoCloseable {
         questions.forEach((topic, question) -> {
             String source = topic + "@node" + node.id();
             var connection = new RawConnection(node.host(), node.port());
-            var probe = new Probe(session, connection, source);
+            var probe = new Probe(session, connection, source, node.id());
             probesByQuestion.computeIfAbsent(topic, _ -> new ArrayList<>()).add(probe);
             session.spawn(source, () -> {
                 try (connection) {
@@ -329,6 +329,12 @@ public final class Recorder implements AutoCloseable {
 
     /** A node may refuse or stay silent, so a question that no node understands would otherwise pass every check. */
     private void checkThatProbesWereAnswered() {
+        if (session.namesRacks) {
+            System.out.println("Followers served " + session.readsFromFollowers + " of the probes' reads");
+            if (session.readsFromFollowers.get() == 0) {
+                session.history.mishap("no follower ever served a probe");
+            }
+        }
         probesByQuestion.forEach((question, probes) -> {
             if (probes.stream().noneMatch(Probe::wasAnswered)) {
                 session.history.mishap("no node ever answered the probe '" + question + "'");

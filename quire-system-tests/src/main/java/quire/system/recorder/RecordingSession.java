@@ -11,6 +11,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import quire.system.Clients;
+import quire.system.TestCluster;
 import quire.system.history.History;
 
 /** What all the clients of one recording share. */
@@ -22,9 +23,17 @@ final class RecordingSession {
     private final Map<String, String> lives = new ConcurrentHashMap<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final AtomicInteger names = new AtomicInteger();
+
+    /** By partition, as some node last said. */
+    final Map<String, Integer> leaders = new ConcurrentHashMap<>();
+
+    final boolean namesRacks;
+    final AtomicInteger readsFromFollowers = new AtomicInteger();
+    private final AtomicInteger consumers = new AtomicInteger();
     private volatile boolean running = true;
 
-    RecordingSession(String bootstrap, History history) {
+    RecordingSession(String bootstrap, History history, boolean namesRacks) {
+        this.namesRacks = namesRacks;
         this.bootstrap = bootstrap;
         this.history = history;
     }
@@ -110,6 +119,9 @@ final class RecordingSession {
         Map<String, Object> settings = clientSettings(name);
         settings.putAll(Map.of("auto.offset.reset", "none", "enable.auto.commit", false, "max.poll.records", 5000));
         settings.put("allow.auto.create.topics", false);
+        if (namesRacks) {
+            settings.put("client.rack", TestCluster.rackOf(consumers.incrementAndGet()));
+        }
         settings.putAll(extraSettings);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }

@@ -26,7 +26,8 @@ final class Application implements AutoCloseable {
 
     private final StockClient client;
     private final TestCluster cluster;
-    private final boolean impatient;
+    private final List<String> producerSettings;
+    private final List<String> consumerSettings;
     private final String topic;
     private final Path errors;
     private final Path output;
@@ -36,9 +37,18 @@ final class Application implements AutoCloseable {
     private Process consumer;
 
     Application(StockClient client, TestCluster cluster, boolean impatient) {
+        this(
+                client,
+                cluster,
+                impatient ? client.impatientSettings(false) : List.of(),
+                impatient ? client.impatientSettings(true) : List.of());
+    }
+
+    Application(StockClient client, TestCluster cluster, List<String> producerSettings, List<String> consumerSettings) {
         this.client = client;
         this.cluster = cluster;
-        this.impatient = impatient;
+        this.producerSettings = producerSettings;
+        this.consumerSettings = consumerSettings;
         topic = client.name().toLowerCase(Locale.ROOT).replace('_', '-') + ".orders";
         errors = cluster.directory().resolve(topic + ".log");
         output = cluster.directory().resolve(topic + ".out");
@@ -101,17 +111,13 @@ final class Application implements AutoCloseable {
     }
 
     private Process startProducer() {
-        return start(new ProcessBuilder(client.producer(topic, cluster.bootstrap(), settings(false)))
+        return start(new ProcessBuilder(client.producer(topic, cluster.bootstrap(), producerSettings))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD));
     }
 
     private Process startConsumer() {
-        return start(new ProcessBuilder(client.consumer(topic, cluster.bootstrap(), settings(true)))
+        return start(new ProcessBuilder(client.consumer(topic, cluster.bootstrap(), consumerSettings))
                 .redirectOutput(output.toFile()));
-    }
-
-    private List<String> settings(boolean forConsumer) {
-        return impatient ? client.impatientSettings(forConsumer) : List.of();
     }
 
     private Process start(ProcessBuilder builder) {

@@ -136,7 +136,7 @@ public record LogAdmin(PartitionLocator directory) {
         // Only now that the offset is fixed, so that it covers nothing that was written after the client gave up.
         context.requireClient();
         // A trim is safe to repeat, and this is the error after which admin clients do repeat it.
-        return here.journal()
+        return here.led()
                 .trim(here.topic(), here.route(), offset)
                 .thenApply(outcome -> outcome == Outcome.OK ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
     }

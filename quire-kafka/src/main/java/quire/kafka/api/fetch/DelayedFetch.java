@@ -180,6 +180,7 @@ final class DelayedFetch implements Runnable {
             draft = new FetchResponseBuilder(
                     session,
                     new FetchRecordCollector(loop, exchange.replies(), exchange.allowance(), maxBytes),
+                    arrival,
                     full,
                     readsCommitted);
         }
@@ -196,6 +197,8 @@ final class DelayedFetch implements Runnable {
             await(checks.runSome(), loop, draft::settleChecks);
         } else if (draft.hasDoubts()) {
             await(draft.askAboutDoubts(loop), loop, draft::settleDoubts);
+        } else if (draft.followerWaits() instanceof FollowerWaits waits) {
+            await(waits.whenAnswered(), loop, draft::settleFollowerWaits);
         } else if (harvest.needsDisk()) {
             await(harvest.readFromDisk(), loop::executeBulk, this::acceptReads);
         } else if (harvest.isStarved() && !due) {

@@ -76,6 +76,11 @@ public final class FetchApi implements Broker.Listener {
     }
 
     @Override
+    public void followingChanged(int journal) {
+        leadershipChanged(journal);
+    }
+
+    @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
         if (before != null && after == null) {
             watches.forEach(each -> each.deleted(before));

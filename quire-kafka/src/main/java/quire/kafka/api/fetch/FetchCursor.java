@@ -40,6 +40,9 @@ final class FetchCursor {
     /** The number of the piece from which it was last served. */
     int piece;
 
+    /** Whether the last word of it was that the consumer should go to the leader. */
+    boolean wasSentToLeader;
+
     /** Until when it may wait for this node to start serving its partition; 0 if it doesn't. */
     long earlyUntilNanos;
     /** Its part of the reply being put together. */

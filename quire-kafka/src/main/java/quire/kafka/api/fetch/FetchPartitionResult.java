@@ -7,6 +7,7 @@ import quire.broker.EpochEnd;
 import quire.kafka.batch.StoredBatch;
 import quire.kafka.cluster.Location;
 import quire.kafka.net.PooledRecords;
+import quire.model.metadata.JournalRow;
 
 /** What one reply will say of one partition. */
 final class FetchPartitionResult {
@@ -22,6 +23,9 @@ final class FetchPartitionResult {
 
     /** What its tenant's quota had room for when records were last gathered. */
     int quotaRoomBytes;
+
+    /** The node that the consumer is to ask instead. */
+    int referredTo = JournalRow.NOBODY;
 
     /** Where the offsets were last read. Null if they weren't. */
     Location.@Nullable Here source;
@@ -50,7 +54,7 @@ final class FetchPartitionResult {
     }
 
     boolean isRefused() {
-        return error != Errors.NONE || divergence != null;
+        return error != Errors.NONE || divergence != null || referredTo != JournalRow.NOBODY;
     }
 
     int sizeBytes() {

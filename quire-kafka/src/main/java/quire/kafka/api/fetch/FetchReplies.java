@@ -52,6 +52,7 @@ final class FetchReplies {
                 .setHighWatermark(portion.nextOffset)
                 .setLastStableOffset(portion.stableOffset)
                 .setLogStartOffset(portion.startOffset)
+                .setPreferredReadReplica(portion.referredTo)
                 .setRecords(portion.records == null ? MemoryRecords.EMPTY : portion.records);
         return portion.transactions == null ? data : data.setAbortedTransactions(portion.transactions.aborted());
     }

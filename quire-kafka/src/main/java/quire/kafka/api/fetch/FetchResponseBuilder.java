@@ -13,6 +13,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.spi.LeadershipWait;
 
@@ -25,6 +26,7 @@ final class FetchResponseBuilder {
     final FetchRecordCollector harvest;
 
     private final FetchSession session;
+    private final long arrival;
     private final boolean full;
     private final boolean readsCommitted;
     private final List<FetchPartitionResult> portions = new ArrayList<>(1);
@@ -33,13 +35,16 @@ final class FetchResponseBuilder {
 
     private final List<FetchCursor> early = new ArrayList<>(0);
     private @Nullable DivergenceChecks checks;
+    private @Nullable FollowerWaits followerWaits;
     private boolean refusesAny;
     private boolean hasWaitedForEarlyCursors;
 
     /** @param full whether the reply must list every partition, rather than only those with news */
-    FetchResponseBuilder(FetchSession session, FetchRecordCollector harvest, boolean full, boolean readsCommitted) {
+    FetchResponseBuilder(
+            FetchSession session, FetchRecordCollector harvest, long arrival, boolean full, boolean readsCommitted) {
         this.session = session;
         this.harvest = harvest;
+        this.arrival = arrival;
         this.full = full;
         this.readsCommitted = readsCommitted;
     }
@@ -86,8 +91,10 @@ final class FetchResponseBuilder {
         if (cursor.portion != null && cursor.portion.isRefused()) {
             return;
         }
-        switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {
-            case Location.Here here -> examine(cursor, here);
+        boolean isNear = session.replicas != null && session.replicas.isInThisNodesRack();
+        switch (session.directory.locate(cursor.partition, cursor.leaderEpoch, isNear)) {
+            case Location.Here here when here.isLed() -> examineAsLeader(cursor, here);
+            case Location.Here here -> examineAsFollower(cursor, here);
             case Location.Elsewhere(Errors error)
             when error == Errors.NOT_LEADER_OR_FOLLOWER && waitsForArrival(cursor) -> early.add(cursor);
             case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
@@ -111,6 +118,75 @@ final class FetchResponseBuilder {
         }
         session.watches.attach(cursor, route);
         return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
+    }
+
+    /** A referral gives no offsets, so it needs no proof of leadership. A consumer that is out of range is told so here. */
+    private void examineAsLeader(FetchCursor cursor, Location.Here here) {
+        int follower = session.replicas != null
+                        && cursor.portion == null
+                        && cursor.offset >= here.startOffset()
+                        && cursor.offset <= here.nextOffset()
+                ? session.replicas.refer(here.route())
+                : JournalRow.NOBODY;
+        if (follower == JournalRow.NOBODY) {
+            examine(cursor, here);
+        } else {
+            portionOf(cursor).referredTo = follower;
+            refusesAny = true;
+        }
+    }
+
+    private void examineAsFollower(FetchCursor cursor, Location.Here here) {
+        // First, so that the end of a proof that is seen here wakes the cursor.
+        session.watches.attach(cursor, here.route());
+        if (!here.journal().hasLedSince(arrival)) {
+            followerWaits = followerWaits == null ? new FollowerWaits() : followerWaits;
+            followerWaits.add(cursor, here.journal());
+        } else if (here.journal().serves(here.route())) {
+            examine(cursor, here);
+        } else {
+            fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+    }
+
+    /** Null unless some cursors are waiting. They are dealt with by {@link #settleFollowerWaits}. */
+    @Nullable
+    FollowerWaits followerWaits() {
+        return followerWaits;
+    }
+
+    void settleFollowerWaits(FollowerWaits answered) {
+        followerWaits = null;
+        answered.forEach((cursor, isCurrent) -> {
+            if (isCurrent) {
+                session.enqueue(cursor);
+            } else {
+                fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+            }
+        });
+    }
+
+    /**
+     * librdkafka and older Java clients stay with a follower after an error, unless the leader has changed. So a consumer whose
+     * metadata is good is referred back instead. One that ignores this gets the error next time.
+     */
+    private void referBackToLeaders() {
+        for (FetchPartitionResult portion : portions) {
+            FetchCursor cursor = portion.cursor;
+            if ((portion.error == Errors.NOT_LEADER_OR_FOLLOWER
+                            || portion.error == Errors.KAFKA_STORAGE_ERROR
+                            || portion.error == Errors.UNKNOWN_LEADER_EPOCH)
+                    && session.directory.hint(cursor.partition, Errors.NOT_LEADER_OR_FOLLOWER)
+                            instanceof PartitionLocator.LeaderHint leader
+                    && leader.node().id() != session.directory.broker().nodeId()
+                    && (cursor.leaderEpoch < 0 || cursor.leaderEpoch >= leader.epoch())) {
+                cursor.wasSentToLeader = !cursor.wasSentToLeader;
+                if (cursor.wasSentToLeader) {
+                    fail(portion, Errors.NONE);
+                    portion.referredTo = leader.node().id();
+                }
+            }
+        }
     }
 
     private void examine(FetchCursor cursor, Location.Here here) {
@@ -282,6 +358,9 @@ final class FetchResponseBuilder {
     FetchResponseData finish(InFlightRequest exchange, int sessionId) {
         refuseWhereAbortsAreUnknown();
         putOffEarlyCursors();
+        if (session.replicas != null) {
+            referBackToLeaders();
+        }
         if (servesAny()) {
             exchange.noteServed();
         }
@@ -330,6 +409,7 @@ final class FetchResponseBuilder {
     private void carryCursorsOver() {
         for (FetchPartitionResult portion : portions) {
             FetchCursor cursor = portion.cursor;
+            cursor.wasSentToLeader &= portion.isRefused();
             cursor.toldStartOffset = portion.startOffset;
             cursor.toldNextOffset = portion.nextOffset;
             cursor.toldStableOffset = portion.stableOffset;

@@ -51,6 +51,10 @@ final class FetchSession implements Endpoint {
 
     private @Nullable DelayedFetch poll;
 
+    /** Null unless the consumer has named a rack that some node is in. */
+    @Nullable
+    ReplicaChoice replicas;
+
     FetchSession(
             PartitionLocator directory, PartitionWatches watches, EmptyReply emptyReply, CursorAllowance allowance) {
         this.directory = directory;
@@ -80,6 +84,7 @@ final class FetchSession implements Endpoint {
             exchange.dismissClient();
             return;
         }
+        noteRack(request.rackId());
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
         usesTopicIds = hasTopicIds;
         boolean affordable =
@@ -98,6 +103,15 @@ final class FetchSession implements Endpoint {
         if (expectsNewPartition) {
             expectsNewPartition = false;
             hurry();
+        }
+    }
+
+    private void noteRack(String rack) {
+        if (replicas == null || !replicas.rack.equals(rack)) {
+            boolean isKnown = !rack.isEmpty()
+                    && directory.topology().nodes().values().stream()
+                            .anyMatch(node -> node.rack().equals(rack));
+            replicas = isKnown ? new ReplicaChoice(rack, directory.broker(), System::nanoTime) : null;
         }
     }
 
