@@ -1,11 +1,12 @@
-"""to-end.py NODES TOPIC END OFFSET...  As to-end.js, but it goes on until librdkafka itself says that it is at the end."""
+"""to-end.py NODES TOPIC END MAX_BYTES OFFSET...  As to-end.js, but it goes on until librdkafka itself says that it is at the end."""
 import sys
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-bootstrap, topic, end, *offsets = sys.argv[1:]
+bootstrap, topic, end, max_bytes, *offsets = sys.argv[1:]
 consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": topic, "enable.auto.commit": False, "check.crcs": True,
-                     "enable.partition.eof": True, "auto.offset.reset": "error", "fetch.wait.max.ms": 10})
+                     "enable.partition.eof": True, "auto.offset.reset": "error", "fetch.wait.max.ms": 10,
+                     "max.partition.fetch.bytes": max_bytes})
 for offset in offsets:
     consumer.assign([TopicPartition(topic, 0, int(offset))])
     while not (message := consumer.poll()).error():

@@ -31,7 +31,7 @@ public final class LibrdkafkaWriter implements AutoCloseable {
     static final List<String> PUBLISHED_TIMEOUTS =
             List.of("socket.timeout.ms=3000", "socket.connection.setup.timeout.ms=2000", "request.timeout.ms=3000");
 
-    private static final String PYTHON = "/usr/bin/python3";
+    static final String PYTHON = "/usr/bin/python3";
     private static final int MESSAGE_BYTES = 200;
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(90);
 
@@ -53,7 +53,7 @@ public final class LibrdkafkaWriter implements AutoCloseable {
         session.history.add(writer);
         session.history.add(new InfersDelivery(name));
         List<String> command = new ArrayList<>(wrapper);
-        command.addAll(List.of(PYTHON, "-c", script(), "bootstrap.servers=" + session.bootstrap, "client.id=" + name));
+        command.addAll(List.of(PYTHON, "-c", script("librdkafka-writer.py"), "bootstrap.servers=" + session.bootstrap, "client.id=" + name));
         command.addAll(settings);
         process = Processes.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         input = new PrintWriter(process.outputWriter(), true);
@@ -136,9 +136,9 @@ public final class LibrdkafkaWriter implements AutoCloseable {
         unanswered.remove(sequence);
     }
 
-    private static String script() {
+    static String script(String name) {
         try (InputStream source =
-                Objects.requireNonNull(LibrdkafkaWriter.class.getResourceAsStream("librdkafka-writer.py"))) {
+                Objects.requireNonNull(LibrdkafkaWriter.class.getResourceAsStream(name))) {
             return new String(source.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -44,7 +44,7 @@ public final class Recorder implements AutoCloseable {
     private final Operator operator;
     private final RebornTopic reborn;
     private final @Nullable QueueLoad queues;
-    private final @Nullable CompactedLoad compacted;
+    private final @Nullable CompactedLoad compacted; private final @Nullable TransactionalLoad transactional;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
     private final Map<String, List<GroupMember>> groups = new HashMap<>();
     private final Map<String, List<Probe>> probesByQuestion = new HashMap<>();
@@ -73,7 +73,9 @@ public final class Recorder implements AutoCloseable {
         if (compacted != null) {
             compacted.start(!workload.noMoves);
         }
-        queues = workload.queues ? new QueueLoad(session, admin, topics.run, groupPartitions()) : null;
+        transactional = workload.transactions ? new TransactionalLoad(session, admin, operator, "ledger." + topics.run) : null;
+if (transactional != null) { transactional.start(workload); }
+queues = workload.queues ? new QueueLoad(session, admin, topics.run, groupPartitions()) : null;
         if (queues != null) {
             queues.start();
         }
@@ -129,7 +131,8 @@ public final class Recorder implements AutoCloseable {
         if (compacted != null) {
             compacted.readAll();
         }
-        session.history.add(new Finished(session.now()));
+        if (transactional != null) { transactional.finish(); }
+session.history.add(new Finished(session.now()));
     }
 
     /** Abandons any clients that are still running. */
@@ -143,7 +146,8 @@ public final class Recorder implements AutoCloseable {
         long since = session.now();
         try {
             Await.until("all partitions take writes", RECOVERY_LIMIT, () -> hasWrittenSince(since));
-            groups.forEach((group, members) -> Await.until(
+            if (transactional instanceof TransactionalLoad load) { Await.until("every transactional writer commits", RECOVERY_LIMIT, () -> load.hasCommittedSince(since)); }
+groups.forEach((group, members) -> Await.until(
                     group + " commits",
                     RECOVERY_LIMIT,
                     () -> members.stream().anyMatch(member -> member.hasCommittedSince(since))));

@@ -222,18 +222,7 @@ class CompactedTopicsTest {
     }
 
     private static List<Message> readToEnd(KafkaConsumer<String, String> consumer, long offset) {
-        TopicPartition partition = consumer.assignment().iterator().next();
-        long end = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
-        List<Message> read = new ArrayList<>();
-        consumer.seek(partition, offset);
-        for (long start = System.nanoTime(); consumer.position(partition) < end; ) {
-            assertThat(Duration.ofNanos(System.nanoTime() - start))
-                    .as("reading from %d", offset)
-                    .isLessThan(LIMIT);
-            consumer.poll(Duration.ofMillis(100)).forEach(record -> read.add(Message.of(record)));
-        }
-        return read;
-    }
+        return StockClient.readToEnd(consumer, offset).stream().map(Message::of).toList(); }
 
     private static List<Message> lastOfEachKey(List<Message> written) {
         SequencedMap<String, Message> last = new LinkedHashMap<>();
