@@ -85,7 +85,8 @@ public final class Checker {
             stalls.check(events);
         });
         moves.summarise(all, report);
-        CompactionCheck.summarise(all, report); new TransactionCheck(all, report).run();
+        CompactionCheck.summarise(all, report);
+        new TransactionCheck(all, report).run();
         stalls.summarise();
         for (UnknownTopic answer : all.of(UnknownTopic.class)) {
             TopicCreated created = topics.get(answer.topic());
@@ -171,7 +172,10 @@ public final class Checker {
                     KeepsQuorum _,
                     InfersDelivery _,
                     CpuWait _,
-                    MovesExpected _, Event.Transaction _, Event.CommittedRead _, Event.TransactionalOffset _,
+                    MovesExpected _,
+                    Event.Transaction _,
+                    Event.CommittedRead _,
+                    Event.TransactionalOffset _,
                     MoveStruck _,
                     UnknownTopic _,
                     Fault _,

@@ -32,8 +32,9 @@ public enum Promise {
     QUEUED_UNTIL_FINISHED,
     FINISHED_STAYS_FINISHED,
     ONE_LOCK_PER_MESSAGE,
-    TRANSACTIONS_ARE_ATOMIC, ONLY_COMMITTED_IS_SHOWN,
-WRITES_RESUME,
+    TRANSACTIONS_ARE_ATOMIC,
+    ONLY_COMMITTED_IS_SHOWN,
+    WRITES_RESUME,
     NO_MISHAPS,
     /** Not the broker's promise but the test's: an empty or unfinished history proves nothing. */
     HISTORY_IS_COMPLETE

@@ -7,11 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import quire.system.history.Event.Transaction;
 import quire.system.history.Event.CommittedRead;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.Transaction;
 import quire.system.history.Event.TransactionPart;
 import quire.system.history.Event.TransactionalOffset;
-import quire.system.history.Event.Read;
 
 /** Takes the final read to say which transactions committed, and holds the writers' answers, the groups' offsets and all other reads against that. */
 final class TransactionCheck {
@@ -38,8 +38,11 @@ final class TransactionCheck {
         if (transactions.isEmpty() && reads.isEmpty()) {
             return;
         }
-        reads.stream().filter(read -> read.reader().equals(Read.FINAL_READER))
-                .forEach(read -> finalReads.computeIfAbsent(read.partition(), _ -> new ArrayList<>()).addAll(read.parts()));
+        reads.stream()
+                .filter(read -> read.reader().equals(Read.FINAL_READER))
+                .forEach(read -> finalReads
+                        .computeIfAbsent(read.partition(), _ -> new ArrayList<>())
+                        .addAll(read.parts()));
         finalReads.values().forEach(this::noteCommitted);
         transactions.forEach(this::checkWhole);
         Map<Cursor, Integer> seen = new HashMap<>();
@@ -52,9 +55,12 @@ final class TransactionCheck {
         var order = Comparator.comparingLong(TransactionPart::number).thenComparingInt(TransactionPart::part);
         Map<String, TransactionPart> lastByWriter = new HashMap<>();
         for (TransactionPart part : ofPartition) {
-            if (!committed.computeIfAbsent(new Name(part.writer(), part.number()), _ -> new HashSet<>()).add(part.part())) {
+            if (!committed
+                    .computeIfAbsent(new Name(part.writer(), part.number()), _ -> new HashSet<>())
+                    .add(part.part())) {
                 report.violation(Promise.NO_DUPLICATES, 0, part + " is there twice");
-            } else if (lastByWriter.put(part.writer(), part) instanceof TransactionPart last && order.compare(last, part) > 0) {
+            } else if (lastByWriter.put(part.writer(), part) instanceof TransactionPart last
+                    && order.compare(last, part) > 0) {
                 report.violation(Promise.WRITES_IN_ORDER, 0, part + " comes after " + last);
             }
         }
@@ -63,7 +69,8 @@ final class TransactionCheck {
     private void checkWhole(Name name, Transaction transaction) {
         Set<Integer> parts = committed.getOrDefault(name, Set.of());
         if (!parts.isEmpty() && parts.size() < transaction.partitions().size()) {
-            report.violation(Promise.TRANSACTIONS_ARE_ATOMIC, transaction.at(), transaction + " has only parts " + parts);
+            report.violation(
+                    Promise.TRANSACTIONS_ARE_ATOMIC, transaction.at(), transaction + " has only parts " + parts);
         } else if (parts.isEmpty() && transaction.confirmed()) {
             report.violation(Promise.NOTHING_LOST, transaction.at(), transaction + " is missing");
         }
@@ -75,16 +82,24 @@ final class TransactionCheck {
         var cursor = new Cursor(read.reader(), read.partition());
         for (TransactionPart part : read.parts()) {
             int index = seen.getOrDefault(cursor, 0);
-            boolean isNext = index >= 0 && index < expected.size() && expected.get(index).equals(part);
+            boolean isNext =
+                    index >= 0 && index < expected.size() && expected.get(index).equals(part);
             seen.put(cursor, isNext ? index + 1 : -1);
             if (!(transactions.get(new Name(part.writer(), part.number())) instanceof Transaction transaction
                     && part.part() < transaction.partitions().size()
                     && transaction.partitions().get(part.part()).equals(read.partition()))) {
-                report.violation(Promise.NOTHING_CHANGED_OR_INVENTED, read.at(), cursor + " got " + part + ", which was never written there");
+                report.violation(
+                        Promise.NOTHING_CHANGED_OR_INVENTED,
+                        read.at(),
+                        cursor + " got " + part + ", which was never written there");
             } else if (read.at() < transaction.commitAskedAt()) {
-                report.violation(Promise.ONLY_COMMITTED_IS_SHOWN, read.at(), cursor + " got " + part + " of " + transaction);
+                report.violation(
+                        Promise.ONLY_COMMITTED_IS_SHOWN, read.at(), cursor + " got " + part + " of " + transaction);
             } else if (!isNext && index >= 0) {
-                report.violation(Promise.READS_WITHOUT_GAPS, read.at(), cursor + " got " + part + ", which doesn't come next in the final read");
+                report.violation(
+                        Promise.READS_WITHOUT_GAPS,
+                        read.at(),
+                        cursor + " got " + part + ", which doesn't come next in the final read");
             }
         }
     }
@@ -95,14 +110,20 @@ final class TransactionCheck {
             last--;
         }
         if (read.offset() != last) {
-            report.violation(Promise.TRANSACTIONS_ARE_ATOMIC, read.at(), read + ", though the last messages are of " + last);
+            report.violation(
+                    Promise.TRANSACTIONS_ARE_ATOMIC, read.at(), read + ", though the last messages are of " + last);
         }
     }
 
     private void summarise() {
-        long confirmed = transactions.values().stream().filter(Transaction::confirmed).count();
+        long confirmed =
+                transactions.values().stream().filter(Transaction::confirmed).count();
         report.note("%,d transactions; %,d committed, %,d of them confirmed; %,d of their offsets read back"
-                .formatted(transactions.size(), committed.size(), confirmed, all.of(TransactionalOffset.class).size()));
+                .formatted(
+                        transactions.size(),
+                        committed.size(),
+                        confirmed,
+                        all.of(TransactionalOffset.class).size()));
         if (confirmed == 0) {
             report.violation(Promise.HISTORY_IS_COMPLETE, 0, "no transaction was confirmed");
         }

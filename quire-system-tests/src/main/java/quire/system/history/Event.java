@@ -77,23 +77,31 @@ public sealed interface Event {
             implements Event {}
 
     /**
- * One transaction. Its messages' parts count from 0, and it also commits its number as an offset of a group that has its writer's name.
- *
- * @param partitions that of each part
- * @param commitAskedAt the greatest long if its writer never asked
- * @param confirmed whether that commit was
- */
-record Transaction(long askedAt, long at, String writer, long number, List<String> partitions, long commitAskedAt, boolean confirmed) implements Event {}
+     * One transaction. Its messages' parts count from 0, and it also commits its number as an offset of a group that has its writer's name.
+     *
+     * @param partitions that of each part
+     * @param commitAskedAt the greatest long if its writer never asked
+     * @param confirmed whether that commit was
+     */
+    record Transaction(
+            long askedAt,
+            long at,
+            String writer,
+            long number,
+            List<String> partitions,
+            long commitAskedAt,
+            boolean confirmed)
+            implements Event {}
 
-/** What a {@code read_committed} reader was given next. Each starts at offset 0. */
-record CommittedRead(long at, String reader, String partition, List<TransactionPart> parts) implements Event {}
+    /** What a {@code read_committed} reader was given next. Each starts at offset 0. */
+    record CommittedRead(long at, String reader, String partition, List<TransactionPart> parts) implements Event {}
 
-record TransactionPart(long offset, String writer, long number, int part) {}
+    record TransactionPart(long offset, String writer, long number, int part) {}
 
-/** A writer's group's stable offset, as read between its transactions. It had ended those before a number, and begun no other. */
-record TransactionalOffset(long at, String writer, long beforeNumber, long offset) implements Event {}
+    /** A writer's group's stable offset, as read between its transactions. It had ended those before a number, and begun no other. */
+    record TransactionalOffset(long at, String writer, long beforeNumber, long offset) implements Event {}
 
-record LatestOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
+    record LatestOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
 
     record StartOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
 

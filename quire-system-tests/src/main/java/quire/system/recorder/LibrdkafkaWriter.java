@@ -53,7 +53,12 @@ public final class LibrdkafkaWriter implements AutoCloseable {
         session.history.add(writer);
         session.history.add(new InfersDelivery(name));
         List<String> command = new ArrayList<>(wrapper);
-        command.addAll(List.of(PYTHON, "-c", script("librdkafka-writer.py"), "bootstrap.servers=" + session.bootstrap, "client.id=" + name));
+        command.addAll(List.of(
+                PYTHON,
+                "-c",
+                script("librdkafka-writer.py"),
+                "bootstrap.servers=" + session.bootstrap,
+                "client.id=" + name));
         command.addAll(settings);
         process = Processes.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         input = new PrintWriter(process.outputWriter(), true);
@@ -137,8 +142,7 @@ public final class LibrdkafkaWriter implements AutoCloseable {
     }
 
     static String script(String name) {
-        try (InputStream source =
-                Objects.requireNonNull(LibrdkafkaWriter.class.getResourceAsStream(name))) {
+        try (InputStream source = Objects.requireNonNull(LibrdkafkaWriter.class.getResourceAsStream(name))) {
             return new String(source.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -68,14 +68,17 @@ public final class RecordedWorkload {
                     "Puts the nodes in three racks. Consumers and probes name theirs, and so read from followers.")
     public boolean racks;
 
-/**
- * Checks that transactions are all or nothing, and that only committed ones are shown. It is off so that earlier seeds keep their load.
- * Use it for any check of the promises. See journal/decisions/aborts-without-an-annex.md.
- */
-@Option(names = "--transactions", description = "Adds transactional producers and read_committed consumers; with --librdkafka, in both protocols.")
-boolean transactions;
+    /**
+     * Checks that transactions are all or nothing, and that only committed ones are shown. It is off so that earlier seeds keep their load.
+     * Use it for any check of the promises. See journal/decisions/aborts-without-an-annex.md.
+     */
+    @Option(
+            names = "--transactions",
+            description =
+                    "Adds transactional producers and read_committed consumers; with --librdkafka, in both protocols.")
+    boolean transactions;
 
-@Option(names = "--no-groups", description = "Runs no consumer groups.")
+    @Option(names = "--no-groups", description = "Runs no consumer groups.")
     boolean noGroups;
 
     @Option(names = "--no-moves", description = "Moves no partitions, as when the nodes' HTTP ports are out of reach.")

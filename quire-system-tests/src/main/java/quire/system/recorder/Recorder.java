@@ -44,7 +44,8 @@ public final class Recorder implements AutoCloseable {
     private final Operator operator;
     private final RebornTopic reborn;
     private final @Nullable QueueLoad queues;
-    private final @Nullable CompactedLoad compacted; private final @Nullable TransactionalLoad transactional;
+    private final @Nullable CompactedLoad compacted;
+    private final @Nullable TransactionalLoad transactional;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
     private final Map<String, List<GroupMember>> groups = new HashMap<>();
     private final Map<String, List<Probe>> probesByQuestion = new HashMap<>();
@@ -73,9 +74,12 @@ public final class Recorder implements AutoCloseable {
         if (compacted != null) {
             compacted.start(!workload.noMoves);
         }
-        transactional = workload.transactions ? new TransactionalLoad(session, admin, operator, "ledger." + topics.run) : null;
-if (transactional != null) { transactional.start(workload); }
-queues = workload.queues ? new QueueLoad(session, admin, topics.run, groupPartitions()) : null;
+        transactional =
+                workload.transactions ? new TransactionalLoad(session, admin, operator, "ledger." + topics.run) : null;
+        if (transactional != null) {
+            transactional.start(workload);
+        }
+        queues = workload.queues ? new QueueLoad(session, admin, topics.run, groupPartitions()) : null;
         if (queues != null) {
             queues.start();
         }
@@ -131,8 +135,10 @@ queues = workload.queues ? new QueueLoad(session, admin, topics.run, groupPartit
         if (compacted != null) {
             compacted.readAll();
         }
-        if (transactional != null) { transactional.finish(); }
-session.history.add(new Finished(session.now()));
+        if (transactional != null) {
+            transactional.finish();
+        }
+        session.history.add(new Finished(session.now()));
     }
 
     /** Abandons any clients that are still running. */
@@ -146,8 +152,10 @@ session.history.add(new Finished(session.now()));
         long since = session.now();
         try {
             Await.until("all partitions take writes", RECOVERY_LIMIT, () -> hasWrittenSince(since));
-            if (transactional instanceof TransactionalLoad load) { Await.until("every transactional writer commits", RECOVERY_LIMIT, () -> load.hasCommittedSince(since)); }
-groups.forEach((group, members) -> Await.until(
+            if (transactional instanceof TransactionalLoad load) {
+                Await.until("every transactional writer commits", RECOVERY_LIMIT, () -> load.hasCommittedSince(since));
+            }
+            groups.forEach((group, members) -> Await.until(
                     group + " commits",
                     RECOVERY_LIMIT,
                     () -> members.stream().anyMatch(member -> member.hasCommittedSince(since))));

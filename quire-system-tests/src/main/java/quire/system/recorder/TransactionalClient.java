@@ -1,21 +1,21 @@
 package quire.system.recorder;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
 import java.io.IOException;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import quire.system.Processes;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.TopicPartition;
-import java.io.UncheckedIOException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import quire.system.Processes;
 
 /** One instance of a stock transactional producer. Once a call has thrown a {@link KafkaException}, it is only closed. */
 interface TransactionalClient extends AutoCloseable {
@@ -41,12 +41,15 @@ interface TransactionalClient extends AutoCloseable {
         Java(RecordingSession session, String name) {
             this.name = name;
             Map<String, Object> settings = session.clientSettings(session.uniqueName(name));
-            settings.putAll(Map.of("transactional.id", name, "transaction.timeout.ms", TIMEOUT_MILLIS, "max.block.ms", 15_000));
+            settings.putAll(
+                    Map.of("transactional.id", name, "transaction.timeout.ms", TIMEOUT_MILLIS, "max.block.ms", 15_000));
             producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
         }
 
         @Override
-        public void init() { producer.initTransactions(); }
+        public void init() {
+            producer.initTransactions();
+        }
 
         @Override
         @SuppressWarnings("removal")
@@ -54,19 +57,28 @@ interface TransactionalClient extends AutoCloseable {
             producer.beginTransaction();
             String topic = parts.getFirst().topic();
             for (int part = 0; part < parts.size(); part++) {
-                var _ = producer.send(new ProducerRecord<>(topic, parts.get(part).partition(), null, name + " " + number + " " + part));
+                var _ = producer.send(new ProducerRecord<>(
+                        topic, parts.get(part).partition(), null, name + " " + number + " " + part));
             }
-            producer.sendOffsetsToTransaction(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(number)), new ConsumerGroupMetadata(name));
+            producer.sendOffsetsToTransaction(
+                    Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(number)),
+                    new ConsumerGroupMetadata(name));
             producer.flush();
         }
 
         @Override
         public void end(boolean commits) {
-            if (commits) { producer.commitTransaction(); } else { producer.abortTransaction(); }
+            if (commits) {
+                producer.commitTransaction();
+            } else {
+                producer.abortTransaction();
+            }
         }
 
         @Override
-        public void close() { producer.close(Duration.ZERO); }
+        public void close() {
+            producer.close(Duration.ZERO);
+        }
     }
 
     /** It speaks the older protocol, from a process of its own. */
@@ -74,22 +86,35 @@ interface TransactionalClient extends AutoCloseable {
         private final Process process;
 
         Librdkafka(RecordingSession session, String name) {
-            List<String> command = new ArrayList<>(List.of(LibrdkafkaWriter.PYTHON, "-c", LibrdkafkaWriter.script("librdkafka-transactions.py"),
-                    "bootstrap.servers=" + session.bootstrap, "transactional.id=" + name, "transaction.timeout.ms=" + TIMEOUT_MILLIS));
+            List<String> command = new ArrayList<>(List.of(
+                    LibrdkafkaWriter.PYTHON,
+                    "-c",
+                    LibrdkafkaWriter.script("librdkafka-transactions.py"),
+                    "bootstrap.servers=" + session.bootstrap,
+                    "transactional.id=" + name,
+                    "transaction.timeout.ms=" + TIMEOUT_MILLIS));
             command.addAll(LibrdkafkaWriter.PUBLISHED_TIMEOUTS);
             process = Processes.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         }
 
         @Override
-        public void init() { call("init"); }
-
-        @Override
-        public void write(long number, List<TopicPartition> parts) {
-            call("write %s %d %s".formatted(parts.getFirst().topic(), number, parts.stream().map(part -> "" + part.partition()).collect(Collectors.joining(" "))));
+        public void init() {
+            call("init");
         }
 
         @Override
-        public void end(boolean commits) { call(commits ? "commit" : "abort"); }
+        public void write(long number, List<TopicPartition> parts) {
+            call("write %s %d %s"
+                    .formatted(
+                            parts.getFirst().topic(),
+                            number,
+                            parts.stream().map(part -> "" + part.partition()).collect(Collectors.joining(" "))));
+        }
+
+        @Override
+        public void end(boolean commits) {
+            call(commits ? "commit" : "abort");
+        }
 
         private void call(String command) {
             try {
@@ -104,6 +129,8 @@ interface TransactionalClient extends AutoCloseable {
         }
 
         @Override
-        public void close() { process.destroyForcibly(); }
+        public void close() {
+            process.destroyForcibly();
+        }
     }
 }

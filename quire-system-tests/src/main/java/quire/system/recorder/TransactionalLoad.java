@@ -1,32 +1,31 @@
 package quire.system.recorder;
 
-import org.apache.kafka.clients.admin.Admin;
-import java.util.concurrent.atomic.AtomicLong;
-import quire.system.Await;
-import java.util.function.BiFunction;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import quire.system.history.Event;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.function.Predicate;
 import java.util.Random;
-import java.nio.charset.StandardCharsets;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-
-import quire.system.history.Event.Transaction;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import quire.system.Await;
+import quire.system.history.Event;
 import quire.system.history.Event.CommittedRead;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.Transaction;
 import quire.system.history.Event.TransactionPart;
 import quire.system.history.Event.TransactionalOffset;
-import quire.system.history.Event.Read;
 
 /**
  * Writes transactions over a topic whose partitions move, and keeps reading what is committed. Some transactions are aborted, some are
@@ -49,8 +48,14 @@ final class TransactionalLoad {
         this.session = session;
         this.admin = admin;
         this.operator = operator;
-        this.partitions = IntStream.range(0, PARTITIONS).mapToObj(index -> new TopicPartition(topic, index)).toList();
-        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 3))).all().toCompletionStage().toCompletableFuture().join();
+        this.partitions = IntStream.range(0, PARTITIONS)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 3)))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
         session.history.add(new Event.TopicCreated(session.now(), topic, PARTITIONS, -1));
     }
 
@@ -64,7 +69,9 @@ final class TransactionalLoad {
         session.spawn("committed-tail", () -> read("committed-tail", _ -> session.isRunning()));
         session.spawn("committed-backlog", () -> session.every(Duration.ofSeconds(10), this::rereadBacklog));
         if (!workload.noMoves) {
-            session.spawn("ledger-mover", () -> session.every(Duration.ofSeconds(1), () -> operator.moveBlindly(List.of(anyPartition()))));
+            session.spawn(
+                    "ledger-mover",
+                    () -> session.every(Duration.ofSeconds(1), () -> operator.moveBlindly(List.of(anyPartition()))));
         }
     }
 
@@ -76,27 +83,31 @@ final class TransactionalLoad {
         String name = partitions.getFirst().topic() + "-" + kind;
         var numbers = new AtomicLong();
         lastCommits.put(name, 0L);
-        session.spawn(name, () -> session.every(Duration.ofMillis(200), () -> {
-            try (TransactionalClient client = clients.apply(session, name)) {
-                client.init();
-                readOffset(name, numbers.get());
-                for (int left = random.nextInt(300); left >= 0 && session.isRunning(); left--) {
-                    transact(client, name, numbers.getAndIncrement(), left > 0);
-                }
-            } catch (KafkaException _) {
-                // The next instance settles what this one has left.
-            }
-        }));
+        session.spawn(
+                name,
+                () -> session.every(Duration.ofMillis(200), () -> {
+                    try (TransactionalClient client = clients.apply(session, name)) {
+                        client.init();
+                        readOffset(name, numbers.get());
+                        for (int left = random.nextInt(300); left >= 0 && session.isRunning(); left--) {
+                            transact(client, name, numbers.getAndIncrement(), left > 0);
+                        }
+                    } catch (KafkaException _) {
+                        // The next instance settles what this one has left.
+                    }
+                }));
     }
 
     private void transact(TransactionalClient client, String name, long number, boolean ends) {
-        List<TopicPartition> parts = Stream.generate(this::anyPartition).limit(random.nextInt(1, 6)).toList();
+        List<TopicPartition> parts =
+                Stream.generate(this::anyPartition).limit(random.nextInt(1, 6)).toList();
         long askedAt = session.now();
         long commitAskedAt = Long.MAX_VALUE;
         boolean confirmed = false;
         try {
             client.write(number, parts);
-            Await.sleep(Duration.ofMillis(random.nextInt(400) == 0 ? TransactionalClient.TIMEOUT_MILLIS : random.nextInt(20)));
+            Await.sleep(Duration.ofMillis(
+                    random.nextInt(400) == 0 ? TransactionalClient.TIMEOUT_MILLIS : random.nextInt(20)));
             if (ends && random.nextInt(4) == 0) {
                 client.end(false);
             } else if (ends) {
@@ -106,17 +117,29 @@ final class TransactionalLoad {
                 lastCommits.put(name, askedAt);
             }
         } finally {
-            session.history.add(new Transaction(askedAt, session.now(), name, number, parts.stream().map(session::nameOf).toList(), commitAskedAt, confirmed));
+            session.history.add(new Transaction(
+                    askedAt,
+                    session.now(),
+                    name,
+                    number,
+                    parts.stream().map(session::nameOf).toList(),
+                    commitAskedAt,
+                    confirmed));
         }
     }
 
     private void readOffset(String name, long nextNumber) {
-        admin.listConsumerGroupOffsets(name, new ListConsumerGroupOffsetsOptions().requireStable(true).timeoutMs(5000))
+        admin.listConsumerGroupOffsets(
+                        name,
+                        new ListConsumerGroupOffsetsOptions()
+                                .requireStable(true)
+                                .timeoutMs(5000))
                 .partitionsToOffsetAndMetadata()
                 .toCompletionStage()
                 .toCompletableFuture()
                 .thenAccept(offsets -> {
-                    // The client leaves out a partition whose offset isn't stable yet, which looks the same as having none.
+                    // The client leaves out a partition whose offset isn't stable yet, which looks the same as having
+                    // none.
                     if (offsets.get(partitions.getFirst()) instanceof OffsetAndMetadata stable) {
                         session.history.add(new TransactionalOffset(session.now(), name, nextNumber, stable.offset()));
                     }
@@ -138,7 +161,9 @@ final class TransactionalLoad {
         }
         long deadline = session.now() + READ_LIMIT.toNanos() / 1000;
         read(Read.FINAL_READER, consumer -> {
-            List<TopicPartition> unread = partitions.stream().filter(each -> consumer.position(each, READ_LIMIT) < ends.getOrDefault(each, 0L)).toList();
+            List<TopicPartition> unread = partitions.stream()
+                    .filter(each -> consumer.position(each, READ_LIMIT) < ends.getOrDefault(each, 0L))
+                    .toList();
             if (!unread.isEmpty() && session.now() > deadline) {
                 session.history.mishap("a transaction hangs in " + unread);
                 return false;
@@ -154,7 +179,13 @@ final class TransactionalLoad {
             while (goesOn.test(consumer)) {
                 var records = consumer.poll(Duration.ofMillis(200));
                 for (TopicPartition partition : records.partitions()) {
-                    session.history.add(new CommittedRead(session.now(), reader, session.nameOf(partition), records.records(partition).stream().map(TransactionalLoad::describe).toList()));
+                    session.history.add(new CommittedRead(
+                            session.now(),
+                            reader,
+                            session.nameOf(partition),
+                            records.records(partition).stream()
+                                    .map(TransactionalLoad::describe)
+                                    .toList()));
                 }
             }
         }
@@ -165,5 +196,7 @@ final class TransactionalLoad {
         return new TransactionPart(record.offset(), words[0], Long.parseLong(words[1]), Integer.parseInt(words[2]));
     }
 
-    private TopicPartition anyPartition() { return partitions.get(random.nextInt(PARTITIONS)); }
+    private TopicPartition anyPartition() {
+        return partitions.get(random.nextInt(PARTITIONS));
+    }
 }

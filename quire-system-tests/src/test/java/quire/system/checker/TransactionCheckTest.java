@@ -1,27 +1,36 @@
 package quire.system.checker;
 
-import quire.system.history.Event;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import quire.system.history.Event.Transaction;
+import quire.system.history.Event;
 import quire.system.history.Event.CommittedRead;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.Transaction;
 import quire.system.history.Event.TransactionPart;
 import quire.system.history.Event.TransactionalOffset;
-import quire.system.history.Event.Read;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Transaction 0 writes to two partitions and commits at time 10, 1 is aborted, and 2 asks to commit but gets no answer. */
 class TransactionCheckTest {
-    private static final CommittedRead SECOND_HALF = new CommittedRead(99, Read.FINAL_READER, "t-1", List.of(new TransactionPart(0, "w", 0, 1)));
+    private static final CommittedRead SECOND_HALF =
+            new CommittedRead(99, Read.FINAL_READER, "t-1", List.of(new TransactionPart(0, "w", 0, 1)));
 
     private static CommittedRead read(long at, String reader, long... numbers) {
-        return new CommittedRead(at, reader, "t-0", LongStream.of(numbers).mapToObj(number -> new TransactionPart(2 * number, "w", number, 0)).toList());
+        return new CommittedRead(
+                at,
+                reader,
+                "t-0",
+                LongStream.of(numbers)
+                        .mapToObj(number -> new TransactionPart(2 * number, "w", number, 0))
+                        .toList());
     }
 
-    private static CommittedRead finalRead(long... numbers) { return read(99, Read.FINAL_READER, numbers); }
+    private static CommittedRead finalRead(long... numbers) {
+        return read(99, Read.FINAL_READER, numbers);
+    }
 
     private static Set<Promise> brokenBy(Event... seen) {
         var events = new Events();
@@ -36,9 +45,12 @@ class TransactionCheckTest {
 
     @Test
     void anUnansweredCommitMayGoEitherWayIfItsOffsetGoesWithIt() {
-        assertThat(brokenBy(read(10, "tail", 0), finalRead(0), SECOND_HALF, new TransactionalOffset(50, "w", 3, 0))).isEmpty();
-        assertThat(brokenBy(finalRead(0, 2), SECOND_HALF, new TransactionalOffset(50, "w", 3, 2))).isEmpty();
-        assertThat(brokenBy(finalRead(0, 2), SECOND_HALF, new TransactionalOffset(50, "w", 3, 0))).containsExactly(Promise.TRANSACTIONS_ARE_ATOMIC);
+        assertThat(brokenBy(read(10, "tail", 0), finalRead(0), SECOND_HALF, new TransactionalOffset(50, "w", 3, 0)))
+                .isEmpty();
+        assertThat(brokenBy(finalRead(0, 2), SECOND_HALF, new TransactionalOffset(50, "w", 3, 2)))
+                .isEmpty();
+        assertThat(brokenBy(finalRead(0, 2), SECOND_HALF, new TransactionalOffset(50, "w", 3, 0)))
+                .containsExactly(Promise.TRANSACTIONS_ARE_ATOMIC);
     }
 
     @Test
@@ -52,12 +64,15 @@ class TransactionCheckTest {
     @Test
     void aReadOfAnAbortedOrOpenTransactionIsFound() {
         assertThat(brokenBy(finalRead(0, 1), SECOND_HALF)).containsExactly(Promise.ONLY_COMMITTED_IS_SHOWN);
-        assertThat(brokenBy(read(9, "tail", 0), finalRead(0), SECOND_HALF)).containsExactly(Promise.ONLY_COMMITTED_IS_SHOWN);
+        assertThat(brokenBy(read(9, "tail", 0), finalRead(0), SECOND_HALF))
+                .containsExactly(Promise.ONLY_COMMITTED_IS_SHOWN);
     }
 
     @Test
     void aReadThatDisagreesWithTheFinalOneIsFound() {
-        assertThat(brokenBy(read(50, "tail", 2), finalRead(0, 2), SECOND_HALF)).containsExactly(Promise.READS_WITHOUT_GAPS);
-        assertThat(brokenBy(read(50, "tail", 0, 2), finalRead(0), SECOND_HALF)).containsExactly(Promise.READS_WITHOUT_GAPS);
+        assertThat(brokenBy(read(50, "tail", 2), finalRead(0, 2), SECOND_HALF))
+                .containsExactly(Promise.READS_WITHOUT_GAPS);
+        assertThat(brokenBy(read(50, "tail", 0, 2), finalRead(0), SECOND_HALF))
+                .containsExactly(Promise.READS_WITHOUT_GAPS);
     }
 }

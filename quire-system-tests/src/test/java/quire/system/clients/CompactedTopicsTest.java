@@ -222,7 +222,8 @@ class CompactedTopicsTest {
     }
 
     private static List<Message> readToEnd(KafkaConsumer<String, String> consumer, long offset) {
-        return StockClient.readToEnd(consumer, offset).stream().map(Message::of).toList(); }
+        return StockClient.readToEnd(consumer, offset).stream().map(Message::of).toList();
+    }
 
     private static List<Message> lastOfEachKey(List<Message> written) {
         SequencedMap<String, Message> last = new LinkedHashMap<>();

@@ -1,14 +1,14 @@
 package quire.system.clients;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.time.Duration;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import quire.system.Clients;
 import quire.system.Distribution;
 import quire.system.Processes;
@@ -89,9 +89,11 @@ public enum StockClient {
     }
 
     /** For Python and kafkajs. It gives {@code FROM OFFSET KEY VALUE} for each message of partition 0 from each offset on. */
-    List<String> readToEnd(String bootstrap, String topic, long end, List<Long> offsets) { return readToEnd(bootstrap, topic, end, 1 << 20, offsets); }
+    List<String> readToEnd(String bootstrap, String topic, long end, List<Long> offsets) {
+        return readToEnd(bootstrap, topic, end, 1 << 20, offsets);
+    }
 
-List<String> readToEnd(String bootstrap, String topic, long end, int fetchBytes, List<Long> offsets) {
+    List<String> readToEnd(String bootstrap, String topic, long end, int fetchBytes, List<Long> offsets) {
         return Processes.run(
                         "",
                         join(
@@ -103,20 +105,22 @@ List<String> readToEnd(String bootstrap, String topic, long end, int fetchBytes,
                 .toList();
     }
 
-        /** The same for Java, of the one partition that is assigned to it. */
+    /** The same for Java, of the one partition that is assigned to it. */
     static List<ConsumerRecord<String, String>> readToEnd(KafkaConsumer<String, String> consumer, long offset) {
         TopicPartition partition = consumer.assignment().iterator().next();
         long end = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
         List<ConsumerRecord<String, String>> read = new ArrayList<>();
         consumer.seek(partition, offset);
         for (long start = System.nanoTime(); consumer.position(partition) < end; ) {
-            assertThat(Duration.ofNanos(System.nanoTime() - start)).as("reading from %d", offset).isLessThan(Duration.ofMinutes(2));
+            assertThat(Duration.ofNanos(System.nanoTime() - start))
+                    .as("reading from %d", offset)
+                    .isLessThan(Duration.ofMinutes(2));
             consumer.poll(Duration.ofMillis(100)).forEach(read::add);
         }
         return read;
     }
 
-private List<String> script(String name) {
+    private List<String> script(String name) {
         String scripts = Distribution.checkout() + "/quire-system-tests/src/test/resources/clients/";
         return switch (this) {
             case PYTHON -> List.of("/usr/bin/python3", scripts + name + ".py");

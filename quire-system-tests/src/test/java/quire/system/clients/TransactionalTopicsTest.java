@@ -1,38 +1,39 @@
 package quire.system.clients;
 
-import org.junit.jupiter.api.AfterEach;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import java.util.ArrayList;
-import quire.system.Await;
-import java.util.Collections;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import java.util.Random;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import quire.system.TestCluster;
-import org.apache.kafka.common.TopicPartition;
-import java.util.TreeMap;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.consumer.CloseOptions;
+import quire.system.Await;
+import quire.system.TestCluster;
 
 /** Topics that transactions have written to, as stock consumers see them. */
 class TransactionalTopicsTest {
@@ -42,7 +43,9 @@ class TransactionalTopicsTest {
     static final TestCluster CLUSTER = TestCluster.ofNodes(3).set("journals", 4);
 
     private record Message(long offset, String key, String value) {
-        static Message of(ConsumerRecord<String, String> read) { return new Message(read.offset(), read.key(), read.value()); }
+        static Message of(ConsumerRecord<String, String> read) {
+            return new Message(read.offset(), read.key(), read.value());
+        }
     }
 
     private final List<Writer> writers = new ArrayList<>();
@@ -56,8 +59,17 @@ class TransactionalTopicsTest {
         Writer(String topic) {
             this.topic = topic;
             producer = new KafkaProducer<>(
-                    Map.of("bootstrap.servers", CLUSTER.bootstrap(), "transactional.id", topic + writers.size(), "transaction.timeout.ms", 600_000, "linger.ms", 0),
-                    new StringSerializer(), new StringSerializer());
+                    Map.of(
+                            "bootstrap.servers",
+                            CLUSTER.bootstrap(),
+                            "transactional.id",
+                            topic + writers.size(),
+                            "transaction.timeout.ms",
+                            600_000,
+                            "linger.ms",
+                            0),
+                    new StringSerializer(),
+                    new StringSerializer());
             writers.add(this);
             producer.initTransactions();
         }
@@ -66,7 +78,8 @@ class TransactionalTopicsTest {
             if (open.isEmpty()) {
                 producer.beginTransaction();
             }
-            open.add(new Message(producer.send(new ProducerRecord<>(topic, key, value)).get().offset(), key, value));
+            open.add(new Message(
+                    producer.send(new ProducerRecord<>(topic, key, value)).get().offset(), key, value));
             return open.getLast().offset();
         }
 
@@ -104,7 +117,11 @@ class TransactionalTopicsTest {
         writers.getLast().end(true);
         committed.tailMap(stable).clear();
 
-        List<Long> offsets = LongStream.range(0, stable).filter(offset -> offset % (offset < 200 || offset > stable - 200 ? 37 : 1001) == 0 || offset >= stable - 2).boxed().toList();
+        List<Long> offsets = LongStream.range(0, stable)
+                .filter(offset ->
+                        offset % (offset < 200 || offset > stable - 200 ? 37 : 1001) == 0 || offset >= stable - 2)
+                .boxed()
+                .toList();
         assertAllRead(topic, stable, 2000, offsets);
     }
 
@@ -118,7 +135,10 @@ class TransactionalTopicsTest {
         Set<String> laterKeys = new HashSet<>();
         committed.descendingMap().values().removeIf(message -> !laterKeys.add(message.key()));
         try (var consumer = consumer(topic, Map.of("isolation.level", "read_uncommitted"))) {
-            Await.until("the others are gone", LIMIT, () -> StockClient.readToEnd(consumer, 0).size() <= committed.size());
+            Await.until(
+                    "the others are gone",
+                    LIMIT,
+                    () -> StockClient.readToEnd(consumer, 0).size() <= committed.size());
         }
 
         assertAllRead(topic, end, 1 << 20, List.of(0L, end / 2, end - 2, end - 1));
@@ -134,7 +154,8 @@ class TransactionalTopicsTest {
                 var careful = consumer(topic, Map.of("fetch.max.wait.ms", 200_000, "request.timeout.ms", 250_000))) {
             assertThat(StockClient.readToEnd(careless, 0)).hasSize(1);
             assertThat(careful.endOffsets(List.of(partition))).containsEntry(partition, 0L);
-            assertThat(careful.offsetsForTimes(Map.of(partition, 0L)).get(partition)).isNull();
+            assertThat(careful.offsetsForTimes(Map.of(partition, 0L)).get(partition))
+                    .isNull();
             careful.seek(partition, 0);
             assertThat(careful.poll(Duration.ofMillis(500))).isEmpty();
 
@@ -149,14 +170,29 @@ class TransactionalTopicsTest {
     @ValueSource(booleans = {false, true})
     void aQueueThatReadsCommittedDeliversNoAbortedOrOpenMessage(boolean delaysDelivery) throws Exception {
         String topic = create("jobs-" + delaysDelivery, Map.of());
-        var settings = Map.of("share.isolation.level", "read_committed", "share.auto.offset.reset", "earliest", "share.delayed.delivery.enable", "" + delaysDelivery);
-        List<AlterConfigOp> changes = settings.entrySet().stream().map(each -> new AlterConfigOp(new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET)).toList();
-        CLUSTER.admin().incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.GROUP, topic), changes)).all().get();
+        var settings = Map.of(
+                "share.isolation.level",
+                "read_committed",
+                "share.auto.offset.reset",
+                "earliest",
+                "share.delayed.delivery.enable",
+                "" + delaysDelivery);
+        List<AlterConfigOp> changes = settings.entrySet().stream()
+                .map(each ->
+                        new AlterConfigOp(new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET))
+                .toList();
+        CLUSTER.admin()
+                .incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.GROUP, topic), changes))
+                .all()
+                .get();
         interleaveTransactions(topic);
         writers.getFirst().write("late", "aborted");
         writers.getLast().write("late", "committed");
         Set<Message> delivered = new HashSet<>();
-        try (var worker = new KafkaShareConsumer<>(Map.<String, Object>of("bootstrap.servers", CLUSTER.bootstrap(), "group.id", topic), new StringDeserializer(), new StringDeserializer())) {
+        try (var worker = new KafkaShareConsumer<>(
+                Map.<String, Object>of("bootstrap.servers", CLUSTER.bootstrap(), "group.id", topic),
+                new StringDeserializer(),
+                new StringDeserializer())) {
             worker.subscribe(List.of(topic));
             Runnable work = () -> Await.until("all that is committed is delivered", LIMIT, () -> {
                 worker.poll(Duration.ofMillis(100)).forEach(record -> delivered.add(Message.of(record)));
@@ -193,7 +229,10 @@ class TransactionalTopicsTest {
         try (var careful = consumer(topic, Map.of());
                 var careless = consumer(topic, Map.of("isolation.level", "read_uncommitted"))) {
             Set<TopicPartition> partition = careful.assignment();
-            Await.until("no transaction is open", LIMIT, () -> careful.endOffsets(partition).equals(careless.endOffsets(partition)));
+            Await.until(
+                    "no transaction is open",
+                    LIMIT,
+                    () -> careful.endOffsets(partition).equals(careless.endOffsets(partition)));
             return Collections.max(careless.endOffsets(partition).values());
         }
     }
@@ -201,23 +240,40 @@ class TransactionalTopicsTest {
     private void assertAllRead(String topic, long end, int fetchBytes, List<Long> offsets) {
         try (var consumer = consumer(topic, Map.of("max.partition.fetch.bytes", fetchBytes))) {
             for (long offset : offsets) {
-                assertThat(StockClient.readToEnd(consumer, offset)).map(Message::of).containsExactlyElementsOf(committed.tailMap(offset).values());
+                assertThat(StockClient.readToEnd(consumer, offset))
+                        .map(Message::of)
+                        .containsExactlyElementsOf(committed.tailMap(offset).values());
             }
         }
         List<String> lines = offsets.stream()
-                .flatMap(from -> committed.tailMap(from).values().stream().map(message -> from + " " + message.offset() + " " + message.key() + " " + message.value()))
+                .flatMap(from -> committed.tailMap(from).values().stream()
+                        .map(message -> from + " " + message.offset() + " " + message.key() + " " + message.value()))
                 .toList();
         for (StockClient client : List.of(StockClient.PYTHON, StockClient.KAFKAJS)) {
-        assertThat(client.readToEnd(CLUSTER.bootstrap(), topic, end, fetchBytes, offsets)).as(client.name()).containsExactlyElementsOf(lines); }
+            assertThat(client.readToEnd(CLUSTER.bootstrap(), topic, end, fetchBytes, offsets))
+                    .as(client.name())
+                    .containsExactlyElementsOf(lines);
+        }
     }
 
     private static String create(String topic, Map<String, String> settings) throws Exception {
-        CLUSTER.admin().createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(settings))).all().get();
+        CLUSTER.admin()
+                .createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(settings)))
+                .all()
+                .get();
         return topic;
     }
 
     private static KafkaConsumer<String, String> consumer(String topic, Map<String, Object> changes) {
-        Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", CLUSTER.bootstrap(), "isolation.level", "read_committed", "auto.offset.reset", "none", "fetch.max.wait.ms", 10));
+        Map<String, Object> settings = new HashMap<>(Map.of(
+                "bootstrap.servers",
+                CLUSTER.bootstrap(),
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "none",
+                "fetch.max.wait.ms",
+                10));
         settings.putAll(changes);
         var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
         consumer.assign(List.of(new TopicPartition(topic, 0)));
