@@ -108,3 +108,49 @@ tests:
             exp_annotations:
               summary: 1 journals keep changing leader.
               runbook: docs/runbooks/leaders-flapping.md
+
+  - name: a certificate makes a ticket two weeks ahead, and pages two days ahead
+    interval: 1m
+    input_series:
+      - {series: 'quire_certificate_expiry_seconds{instance="a", file="node.pem"}', values: 2000000 1000000 86400}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: QuireCertificateExpiresSoon, exp_alerts: []}
+      - {eval_time: 1m, alertname: QuireCertificateAboutToExpire, exp_alerts: []}
+      - eval_time: 1m
+        alertname: QuireCertificateExpiresSoon
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, file: node.pem}
+            exp_annotations:
+              summary: node.pem on a has under two weeks left.
+              runbook: docs/runbooks/certificate-expires.md
+      - eval_time: 2m
+        alertname: QuireCertificateAboutToExpire
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, file: node.pem}
+            exp_annotations:
+              summary: node.pem on a expires in 1d 0h 0m 0s.
+              runbook: docs/runbooks/certificate-expires.md
+
+  - name: the restart of a zone's only node pages nobody, but a zone that stays away does, and the copies that replace it make a ticket
+    interval: 1m
+    input_series:
+      - {series: 'quire_zone_running_nodes{instance="a", zone="east"}', values: 2x80}
+      - {series: 'quire_zone_running_nodes{instance="a", zone="west"}', values: 1 0 0 1 0x76}
+      - {series: 'quire_zone_dependent_journals{instance="a"}', values: 0x10 7x70}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: QuireZoneDown, exp_alerts: []}
+      - {eval_time: 60m, alertname: QuireJournalsDependOnOneZone, exp_alerts: []}
+      - eval_time: 10m
+        alertname: QuireZoneDown
+        exp_alerts:
+          - exp_labels: {severity: page, zone: west}
+            exp_annotations:
+              summary: No node runs in zone west. The next failure elsewhere will stop some journals.
+              runbook: docs/runbooks/lost-zone.md
+      - eval_time: 75m
+        alertname: QuireJournalsDependOnOneZone
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The loss of one zone would stop up to 7 journals.
+              runbook: docs/runbooks/copies-share-a-zone.md

@@ -129,3 +129,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't upload, and its disk has room for {{ $value | humanizeDuration }}."
           runbook: docs/runbooks/bucket-fails.md
+
+      - alert: QuireCertificateExpiresSoon
+        expr: quire_certificate_expiry_seconds < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.file }} on {{ $labels.instance }} has under two weeks left."
+          runbook: docs/runbooks/certificate-expires.md
+
+      - alert: QuireCertificateAboutToExpire
+        expr: quire_certificate_expiry_seconds < 2 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.file }} on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbooks/certificate-expires.md
+
+      - alert: QuireZoneDown
+        expr: max by (zone) (quire_zone_running_nodes) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No node runs in zone {{ $labels.zone }}. The next failure elsewhere will stop some journals."
+          runbook: docs/runbooks/lost-zone.md
+
+      # A cluster that has only one zone has chosen that.
+      - alert: QuireJournalsDependOnOneZone
+        expr: max(quire_zone_dependent_journals) > 0 and count(count by (zone) (quire_zone_running_nodes)) > 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of one zone would stop up to {{ $value }} journals."
+          runbook: docs/runbooks/copies-share-a-zone.md

@@ -1,5 +1,8 @@
 package quire.groups;
 
+import quire.groups.coordinator.GroupSummary;
+import quire.kafka.Caller;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -121,6 +124,11 @@ public final class Groups implements AutoCloseable {
 
     public ThreadProgress progress() {
         return coordinator.progress();
+    }
+
+    /** The caller's groups whose shards are in this journal. It fails unless this node coordinates them. */
+    public CompletableFuture<List<GroupSummary>> summarise(Caller caller, int journal) {
+        return coordinator.summarise(caller, journal);
     }
 
     public GroupStats stats() {

@@ -1,5 +1,7 @@
 package quire.security;
 
+import quire.kafka.Caller;
+
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -85,7 +87,17 @@ public final class Logins {
         return Verdict.WRONG;
     }
 
-    /** False once it has been revoked or given a new password, while its tenant is suspended, and while we can't tell. */
+    /** Null if the login has gone since its password was checked. */
+    public @Nullable
+    Caller callerFor(Login login, InetAddress from) {
+        if (login.tenant().equals(Tenant.OPERATOR)) {
+            return Caller.operator(login, () -> isCurrent(login));
+        }
+        Tenant tenant = tenants.named(login.tenant());
+        return tenant != null && tenant.logins().contains(login) ? Caller.tenant(login, from, tenant, tenants) : null;
+    }
+
+/** False once it has been revoked or given a new password, while its tenant is suspended, and while we can't tell. */
     public boolean isCurrent(Login login) {
         return knowsOf(login.name()) && login.equals(find(login.name())) && !tenants.isSuspended(login.tenant());
     }

@@ -7,7 +7,7 @@ import quire.http.report.Phrases;
 public final class ApiException extends RuntimeException {
     public static final int BAD_REQUEST = 400;
     static final int UNAUTHORIZED = 401;
-    static final int FORBIDDEN = 403;
+    public static final int FORBIDDEN = 403;
     public static final int NOT_FOUND = 404;
     public static final int CONFLICT = 409;
     public static final int MISDIRECTED = 421;

@@ -4,26 +4,34 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The console: a page, its style and its scripts, served from the jar as they were written. */
+/** The console: a page, its style and its scripts, served from the jar as they were written. Anybody may load them, so they are kept in memory. */
 final class ConsoleFiles {
-    private static final Pattern FILE = Pattern.compile("/([a-z]+\\.(html|css|js))");
-    private static final Map<String, String> TYPES =
-            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
+    private static final Pattern FILE = Pattern.compile("/|/[a-z]+\\.(html|css|js)");
+    private static final Map<String, String> TYPES = Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
+    private static final Map<String, Response> LOADED = new ConcurrentHashMap<>();
 
     private ConsoleFiles() {}
 
+    static boolean isFile(String path) {
+        return FILE.matcher(path).matches();
+    }
+
     static Response serve(Request request) {
-        Matcher file = FILE.matcher(request.path().equals("/") ? "/index.html" : request.path());
-        boolean wellFormed = request.method().equals("GET") && file.matches();
-        try (InputStream in = wellFormed ? ConsoleFiles.class.getResourceAsStream("console/" + file.group(1)) : null) {
-            if (in == null) {
-                throw new ApiException(
-                        ApiException.NOT_FOUND, "nothing answers " + request.method() + " " + request.path());
-            }
-            return new Response(Response.OK, TYPES.get(file.group(2)) + "; charset=utf-8", in.readAllBytes());
+        String path = request.path().equals("/") ? "/index.html" : request.path();
+        if (request.method().equals("GET") && isFile(path) && LOADED.computeIfAbsent(path, ConsoleFiles::load) instanceof Response file) {
+            return file;
+        }
+        throw new ApiException(ApiException.NOT_FOUND, "nothing answers " + request.method() + " " + request.path());
+    }
+
+    private static @Nullable Response load(String path) {
+        try (InputStream in = ConsoleFiles.class.getResourceAsStream("console" + path)) {
+            String type = TYPES.get(path.substring(path.indexOf('.') + 1));
+            return in == null ? null : new Response(Response.OK, type + "; charset=utf-8", in.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,7 @@
 package quire.http;
 
+import quire.kafka.Caller;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,23 +27,36 @@ import quire.security.Logins;
 import quire.security.Tls;
 import quire.security.admission.UnauthenticatedConnection;
 
-/** Lets anybody ask about health. On a secure node, all else takes an operator's password, except that other nodes may ask for this one's reports. */
+/**
+ * Lets anybody ask about health, and load the console's files. On a secure node, all else takes a password or a console's session, except
+ * that other nodes may ask for this one's reports. A tenant's is good only for what the console shows tenants.
+ */
 public final class HttpAuthenticator {
     /** Over two of a front door's checks. */
     private static final long DOOR_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(3500);
 
     private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/serving", "/health/ready");
     private static final Set<String> FOR_NODES =
-            Set.of("/api/node", "/api/node/pieces", "/api/node/ledgers", "/api/node/bills");
+            Set.of("/api/node", "/api/node/pieces", "/api/node/ledgers", "/api/node/bills", "/api/node/inventory", "/api/node/refusals");
 
-    /** It only hastens what a node does anyway, and a bill can't be read whole without it. */
-    private static final String SAVE_USAGE = "POST /api/usage/save";
+    static final String LOG_IN = "POST /api/session";
+    static final String LOG_OUT = "POST /api/session/end";
+
+    private static final Set<String> FOR_TENANTS = Set.of(LOG_IN, LOG_OUT, "GET /api/session", "GET /api/search", "GET /api/list/topics", "GET /api/list/groups",
+            "GET /api/list/queues", "GET /api/topic", "GET /api/topic/messages", "GET /api/group", "POST /api/group/seek", "GET /api/queue",
+            "POST /api/queue/redrive", "GET /api/account", "GET /api/account/bills", "GET /api/account/refusals");
+
+    /** Saving usage only hastens what a node does anyway, and a bill can't be read whole without it. */
+    private static final Set<String> HARMLESS_POSTS = Set.of(LOG_IN, LOG_OUT, "POST /api/usage/save");
 
     private static final String BASIC = "Basic ";
+    private static final String BEARER = "Bearer ";
 
-    /** @param login null unless a password was given */
-    public record Pass(
-            String name, InetAddress from, @Nullable ClientLogin login) {
+    /**
+     * @param login null unless somebody has logged in
+     * @param session the token of the console's session that the request has or begins, or empty
+     */
+    public record Pass(String name, InetAddress from, @Nullable ClientLogin login, Caller caller, String session) {
         public void audit(String action, String outcome) {
             Audit.record(name, from.getHostAddress(), action, outcome);
         }
@@ -52,7 +67,9 @@ public final class HttpAuthenticator {
     private final Set<InetAddress> frontDoors;
     private final Consumer<Channel> onKnown;
     private final @Nullable Logins logins;
-    private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
+    private final ConsoleSessions sessions = new ConsoleSessions();
+private final TenantAdmission tenants = new TenantAdmission();
+private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
 
     /** @param onKnown told, on the connection's loop, of each caller that has proved who it is or needn't */
     HttpAuthenticator(NodeView node, HostCheck hosts, Set<InetAddress> frontDoors, Consumer<Channel> onKnown) {
@@ -75,20 +92,36 @@ public final class HttpAuthenticator {
                 doorCheckNanos = System.nanoTime();
                 onKnown.accept(channel);
             }
-            return completedFuture(new Pass("anonymous", from, null));
+            return completedFuture(new Pass("anonymous", from, null, Caller.NOBODY, ""));
         }
         hosts.require(headers.get(HttpHeaderNames.HOST, ""));
+        if (ConsoleFiles.isFile(path)) {
+            return completedFuture(new Pass("anonymous", from, null, Caller.NOBODY, ""));
+        }
+        // Another site couldn't read the answer, but it could have the node do the work.
+        if (headers.get("Sec-Fetch-Site", "none").endsWith("-site") && !headers.get("Sec-Fetch-Dest", "").equals("document")) {
+            throw new ApiException(ApiException.FORBIDDEN, "another site's page may not use this API");
+        }
         Logins known = logins;
         if (known == null || (FOR_NODES.contains(path) && isNode(channel))) {
             onKnown.accept(channel);
-            return completedFuture(new Pass(known == null ? "anonymous" : "a node", from, null));
+            return completedFuture(new Pass(known == null ? "anonymous" : "a node", from, null, Caller.ANYONE, ""));
         }
-        ClientLogin given = parse(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
-        return UnauthenticatedConnection.on(channel)
-                .work(() -> operator(known, given, from, method + " " + path))
-                .thenApplyAsync(
-                        pass -> {
-                            onKnown.accept(channel);
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+        String call = method + " " + path;
+        CompletableFuture<Pass> identified;
+        if (authorization.startsWith(BEARER)) {
+            identified = completedFuture(bySession(known, authorization.substring(BEARER.length()), from, call));
+        } else {
+            ClientLogin given = parse(authorization);
+            identified = UnauthenticatedConnection.on(channel).work(() -> byPassword(known, given, from, call));
+        }
+        return identified.thenApplyAsync(pass -> {
+            authorise(pass, call);
+            if (pass.caller().tenant() instanceof String tenant) {
+                tenants.admit(tenant, channel);
+            }
+            onKnown.accept(channel);
                             return pass;
                         },
                         channel.eventLoop());
@@ -106,7 +139,19 @@ public final class HttpAuthenticator {
                 .anyMatch(address -> Tls.peerIs(channel, address.host()));
     }
 
-    private static Pass operator(Logins logins, ClientLogin given, InetAddress from, String call) {
+    private Pass bySession(Logins logins, String token, InetAddress from, String call) {
+        if (sessions.find(token) instanceof ConsoleSessions.Session session
+                && logins.isCurrent(session.stored())
+                && logins.callerFor(session.stored(), from) instanceof Caller caller) {
+            if (call.equals(LOG_OUT)) {
+                sessions.close(token);
+            }
+            return new Pass(session.given().name(), from, session.given(), caller, token);
+        }
+        throw new ApiException(ApiException.UNAUTHORIZED, "the session has ended; log in again");
+    }
+
+    private Pass byPassword(Logins logins, ClientLogin given, InetAddress from, String call) {
         Logins.Claim claim = logins.claim(given.name());
         return switch (logins.judge(claim, from, verifier -> verifier.acceptsPassword(given.password()))) {
             case WRONG, SUSPENDED -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
@@ -117,20 +162,25 @@ public final class HttpAuthenticator {
                         ApiException.UNAVAILABLE,
                         "this node hasn't been able to read its operators' file lately; try again");
             case ACCEPTED -> {
-                if (!Login.tenantOf(given.name()).equals(Tenant.OPERATOR)) {
-                    Audit.refusal(given.name(), from.getHostAddress(), "use the HTTP API", "not an operator");
-                    throw new ApiException(ApiException.FORBIDDEN, "only an operator may do that");
+                Login login = Objects.requireNonNull(claim.login());
+                if (!(logins.callerFor(login, from) instanceof Caller caller)) {
+                    throw new ApiException(ApiException.UNAUTHORIZED, "the login has just been revoked");
                 }
-                if (Objects.requireNonNull(claim.login()).restricted()
-                        && !call.startsWith("GET ")
-                        && !call.equals(SAVE_USAGE)) {
-                    Audit.refusal(
-                            given.name(), from.getHostAddress(), "change something through the HTTP API", "read-only");
-                    throw new ApiException(ApiException.FORBIDDEN, given.name() + " is read-only");
-                }
-                yield new Pass(given.name(), from, given);
+                yield new Pass(given.name(), from, given, caller, call.equals(LOG_IN) ? sessions.open(given, login) : "");
             }
         };
+    }
+
+    private static void authorise(Pass pass, String call) {
+        if (!pass.caller().isUnrestricted()) {
+            if (!FOR_TENANTS.contains(call)) {
+                Audit.refusal(pass.name(), pass.from().getHostAddress(), "use the HTTP API", "not an operator");
+                throw new ApiException(ApiException.FORBIDDEN, "only an operator may do that");
+            }
+        } else if (!pass.caller().mayDoAnything() && !call.startsWith("GET ") && !HARMLESS_POSTS.contains(call)) {
+            Audit.refusal(pass.name(), pass.from().getHostAddress(), "change something through the HTTP API", "read-only");
+            throw new ApiException(ApiException.FORBIDDEN, pass.name() + " is read-only");
+        }
     }
 
     private static ClientLogin parse(String authorization) {

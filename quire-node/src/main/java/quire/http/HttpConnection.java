@@ -66,13 +66,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private void serve(ChannelHandlerContext context, FullHttpRequest request) {
         boolean wantsBody = !request.method().equals(HttpMethod.HEAD);
-        CompletableFuture<Response> answer;
+        // The console has a form of its own, and a browser must not ask for a password as well.
+boolean isFromAScript = request.headers().contains("Sec-Fetch-Dest", "empty", false);
+CompletableFuture<Response> answer;
         try {
             answer = answer(request, context);
         } catch (RuntimeException e) {
             answer = CompletableFuture.failedFuture(e);
         }
-        answer.exceptionally(HttpConnection::explain).thenAccept(response -> send(response, wantsBody, context));
+        answer.exceptionally(HttpConnection::explain).thenAccept(response -> send(response, wantsBody, isFromAScript, context));
     }
 
     @Override
@@ -109,8 +111,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                         if (!isForUs) {
                             throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
                         }
-                        return routes.answer(new Request(
-                                method, path, parameters, body, pass, new SocketCancellation(context.channel())));
+                        return routes.answer(new Request(method, path, parameters, body, pass, new SocketCancellation(context.channel())))
+.thenApply(response -> pass.caller().isCurrent() ? response : Response.text(ApiException.UNAUTHORIZED, "the tenant has been deleted"));
                     });
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
@@ -133,7 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         return Response.text(HttpResponseStatus.INTERNAL_SERVER_ERROR.code(), "internal error: " + cause);
     }
 
-    private static void send(Response response, boolean withBody, ChannelHandlerContext context) {
+    private static void send(Response response, boolean withBody, boolean isFromAScript, ChannelHandlerContext context) {
         var message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
@@ -145,10 +147,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set(
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,
-                        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
+                        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none';" + " require-trusted-types-for 'script'; trusted-types 'none'")
                 .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .set("x-content-type-options", "nosniff");
-        if (response.status() == ApiException.UNAUTHORIZED) {
+        if (response.status() == ApiException.UNAUTHORIZED && !isFromAScript) {
             message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quire operators\"");
         }
         context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);

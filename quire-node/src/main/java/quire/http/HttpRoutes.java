@@ -1,5 +1,17 @@
 package quire.http;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
+import quire.http.console.AccountRoutes;
+import quire.http.console.ClientRoutes;
+import quire.http.console.ListRoutes;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.InventoryShare;
+import quire.http.inventory.SharedAnswer;
+import quire.kafka.Caller;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -8,7 +20,6 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import quire.broker.ServingState;
 import quire.http.admin.BucketRoutes;
-import quire.http.admin.Lookup;
 import quire.http.admin.OperatorCommands;
 import quire.http.admin.OperatorMove;
 import quire.http.admin.PieceSurvey;
@@ -39,12 +50,21 @@ final class HttpRoutes {
 
     private static final int SURVEYS_AT_ONCE = 4;
 
+/** Of other nodes' lists and bills. Tenants cause them, so they must take no room from reports. */
+private static final int SHARES_AT_ONCE = 64;
+
     private final NodeView node;
     private final HealthChecks health;
     private final OperatorCommands orders;
     private final TenantRoutes tenants;
     private final BucketRoutes bucket;
     private final UsageRoutes usage;
+private final SharedAnswer<Inventory> inventory;
+private final ListRoutes lists;
+private final ClientRoutes clients;
+private final AccountRoutes account;
+private final Semaphore tenantsRequests = new Semaphore(TenantAdmission.MOST_AT_ONCE);
+private final Semaphore shares = new Semaphore(SHARES_AT_ONCE);
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
     private final Semaphore reports = new Semaphore(REPORTS_AT_ONCE);
     private final Semaphore surveys = new Semaphore(SURVEYS_AT_ONCE, true);
@@ -56,6 +76,10 @@ final class HttpRoutes {
         this.tenants = new TenantRoutes(node, orders);
         this.bucket = new BucketRoutes(node);
         this.usage = new UsageRoutes(node);
+this.inventory = new SharedAnswer<>(Duration.ofSeconds(1), () -> Inventory.take(node, null, Caller.ANYONE));
+this.lists = new ListRoutes(node, inventory);
+this.clients = new ClientRoutes(node, inventory);
+this.account = new AccountRoutes(node, usage);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -65,7 +89,7 @@ final class HttpRoutes {
             case "GET /health/serving" ->
                 health.report().thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(HttpRoutes::readiness);
-            case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
+            case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node, inventory));
             case "GET /api/node" ->
                 within(reports, () -> Response.json(NodeStatusReport.take(node, request.flag("links"))));
             case "GET /api/cluster" -> surveying(() -> Response.json(cluster()));
@@ -76,10 +100,25 @@ final class HttpRoutes {
                                 DoorReport.awaitChange(node, request.has("unless") ? request.text("unless") : "")));
             case "GET /api/safe-to-stop" -> surveying(() -> Response.json(safeToStop(request.number("node"))));
             case "GET /api/stray-nodes" -> surveying(() -> Response.json(StrayNodes.find(node)));
-            case "GET /api/search" ->
-                slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
-            case "GET /api/topic" ->
-                slowly(() -> Response.json(new Lookup(node, request.pass()).topic(request.text("name"))));
+            case "GET /api/session" -> forConsole(request, account::identity);
+case HttpAuthenticator.LOG_IN -> completedFuture(Response.json(Map.of("token", request.pass().session())));
+case HttpAuthenticator.LOG_OUT -> completedFuture(Response.json(true));
+case "GET /api/search" -> forConsole(request, lists::search);
+case "GET /api/list/tenants" -> forConsole(request, lists::tenants);
+case "GET /api/list/topics" -> forConsole(request, lists::topics);
+case "GET /api/list/groups" -> forConsole(request, lists::groups);
+case "GET /api/list/queues" -> forConsole(request, lists::queues);
+case "GET /api/topic" -> forConsole(request, clients::topic);
+case "GET /api/topic/messages" -> forConsole(request, clients::messages);
+case "GET /api/group" -> forConsole(request, clients::group);
+case "POST /api/group/seek" -> forConsole(request, clients::seek);
+case "GET /api/queue" -> forConsole(request, clients::queue);
+case "POST /api/queue/redrive" -> forConsole(request, clients::redrive);
+case "GET /api/account" -> forConsole(request, account::describe);
+case "GET /api/account/bills" -> forConsole(request, account::bills);
+case "GET /api/account/refusals" -> forConsole(request, account::refusals);
+case "GET /api/node/inventory" -> within(shares, () -> Response.bytes(InventoryShare.of(node, request.has("tenant") ? request.text("tenant") : null).encode()));
+case "GET /api/node/refusals" -> within(shares, () -> Response.json(node.accounts().refusals.of(request.text("tenant"), request.longNumber("id"))));
             case "GET /api/topic/pieces" ->
                 slowly(() -> Response.json(new PieceSurvey(node).ofCluster(node.syncedTopic(request.text("name")))));
             case "GET /api/node/pieces" ->
@@ -91,8 +130,7 @@ final class HttpRoutes {
             case "GET /api/node/catalog" -> slowly(() -> Response.json(CatalogReport.ofNode(node)));
             case "GET /api/controller/catalog" -> slowly(() -> Response.json(CatalogReport.ofController(node)));
             case "POST /api/topic/move" -> slowly(() -> Response.json(OperatorMove.serve(node, request)));
-            case "GET /api/group" ->
-                slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));
+            
             case "GET /api/upgrade" -> slowly(() -> Response.json(UpgradeReport.of(node.broker())));
             case "POST /api/upgrade/finalize" -> orders.give(request, new AdminCommand.FinaliseUpgrade());
             case "POST /api/duty" ->
@@ -115,8 +153,8 @@ final class HttpRoutes {
             case "POST /api/usage/save" -> slowly(usage::save);
             case "GET /api/bills" -> slowly(() -> Response.json(usage.bills(BillQuery.of(request))));
             case "GET /api/node/bills" ->
-                within(reports, () -> Response.json(usage.billsFromArchive(BillQuery.of(request))));
-            case "GET /api/node/ledgers" -> within(reports, () -> usage.ledgers(request));
+                within(shares, () -> Response.json(usage.billsFromArchive(BillQuery.of(request))));
+            case "GET /api/node/ledgers" -> within(shares, () -> usage.ledgers(request));
             case "POST /api/tenants" -> slowly(() -> tenants.create(request));
             case "POST /api/tenant/delete" ->
                 slowly(() -> orders.give(request, tenants.delete(request)).join());
@@ -127,12 +165,16 @@ final class HttpRoutes {
             case "POST /api/login/revoke" ->
                 slowly(() -> orders.give(request, tenants.revoke(request)).join());
             case "POST /api/quotas" -> orders.give(request, TenantRoutes.setQuotas(request));
-            default -> slowly(() -> ConsoleFiles.serve(request));
+            default -> completedFuture(ConsoleFiles.serve(request));
         };
     }
 
     private CompletableFuture<Response> slowly(Supplier<Response> work) {
         return within(slowRequests, work);
+    }
+
+    private CompletableFuture<Response> forConsole(Request request, Function<Request, Response> work) {
+        return within(request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> work.apply(request));
     }
 
     private CompletableFuture<Response> surveying(Supplier<Response> work) {

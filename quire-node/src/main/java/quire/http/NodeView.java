@@ -1,5 +1,8 @@
 package quire.http;
 
+import quire.groups.coordinator.GroupSummary;
+import quire.kafka.Caller;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +89,9 @@ public interface NodeView {
     long peerSentBytes();
 
     GroupStats groups();
+
+/** See {@link quire.groups.Groups#summarise}. */
+CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller);
 
     /** A sentence for each event loop that is stuck, and for the group coordinator and the controller if they are. */
     List<String> stalls();

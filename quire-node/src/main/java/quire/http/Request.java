@@ -45,7 +45,11 @@ public record Request(
         return values.getFirst();
     }
 
-    public int number(String name) {
+    public String text(String name, String otherwise) {
+return has(name) ? text(name) : otherwise;
+}
+
+public int number(String name) {
         return parse(name, text(name), Integer::parseInt);
     }
 

@@ -9,7 +9,12 @@ public record Response(int status, String type, byte[] body) {
         return new Response(status, "text/plain; charset=utf-8", (lines + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    public static Response json(Object value) {
+    /** For another node. */
+public static Response bytes(byte[] body) {
+return new Response(OK, "application/octet-stream", body);
+}
+
+public static Response json(Object value) {
         return new Response(OK, Json.TYPE, Json.write(value));
     }
 }

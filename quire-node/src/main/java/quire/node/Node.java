@@ -1,5 +1,8 @@
 package quire.node;
 
+import quire.groups.coordinator.GroupSummary;
+import quire.kafka.Caller;
+
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -305,6 +308,11 @@ public final class Node implements NodeView {
     }
 
     @Override
+public CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller) {
+return groups.summarise(caller, journal);
+}
+
+@Override
     public @Nullable Tls tls() {
         return tls;
     }

@@ -1,6 +1,9 @@
 package quire.cli.group;
 
-import static quire.cli.support.KafkaClients.await;
+import java.util.Objects;
+import quire.admin.GroupDetails;
+
+import static quire.admin.Answers.await;
 
 import java.util.Comparator;
 import java.util.List;
@@ -25,14 +28,7 @@ import quire.cli.support.Table;
             GroupCommand.Delete.class
         })
 public final class GroupCommand {
-    static CommandFailure noSuchGroup(String group) {
-        return new CommandFailure("there is no group " + group + "; `quire group list` shows those that exist");
-    }
-
-    static CommandFailure stillActive(String group) {
-        return new CommandFailure(
-                "group " + group + " has members; stop them first (`quire group describe " + group + "` lists them)");
-    }
+    
 
     @Command(name = "list", description = "List consumer groups.", footer = "%nExample:%n  quire group list acme.")
     static final class ListAll extends AdminVerb {
@@ -72,8 +68,25 @@ public final class GroupCommand {
         @Override
         protected void run(Admin admin) throws InterruptedException {
             GroupDetails details = GroupDetails.fetch(admin, group);
-            output.print(details, details::forPeople);
+            output.print(details, () -> forPeople(details));
+}
+
+private static String forPeople(GroupDetails details) {
+        var offsets = new Table("TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER");
+        for (GroupDetails.Partition each : details.partitions()) {
+            offsets.row(
+                    each.topic(),
+                    each.partition(),
+                    Objects.toString(each.committed(), ""),
+                    each.end(),
+                    each.lag(),
+                    Objects.toString(each.member(), ""));
         }
+        var people = new Table("MEMBER", "CLIENT", "HOST");
+        details.members().forEach(member -> people.row(member.id(), member.client(), member.host()));
+        return "%s is %s, with a lag of %d. Protocol: %s. Coordinator: node %d.\n\n%s%s"
+                .formatted(details.group(), details.state(), details.lag(), details.protocol(), details.coordinator(), offsets, details.members().isEmpty() ? "" : "\n\n" + people);
+    }
     }
 
     @Command(
@@ -89,9 +102,9 @@ public final class GroupCommand {
             try {
                 await(admin.deleteConsumerGroups(List.of(group)).all());
             } catch (GroupIdNotFoundException e) {
-                throw noSuchGroup(group);
+                throw GroupDetails.noSuchGroup(group);
             } catch (GroupNotEmptyException e) {
-                throw stillActive(group);
+                throw GroupDetails.stillActive(group);
             }
             output.print(Map.of("group", group, "deleted", true), () -> "Deleted " + group + ".");
         }

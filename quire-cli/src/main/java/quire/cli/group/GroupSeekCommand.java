@@ -1,6 +1,8 @@
 package quire.cli.group;
 
-import static quire.cli.support.KafkaClients.await;
+import quire.admin.GroupSeek;
+
+import static quire.admin.Answers.await;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -22,7 +24,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.cli.support.AdminVerb;
 import quire.cli.support.CommandFailure;
-import quire.cli.support.Offsets;
 import quire.cli.support.Table;
 
 @Command(name = "seek", description = "Move the committed offsets of a group that has no members.", footer = """
@@ -57,92 +58,11 @@ final class GroupSeekCommand extends AdminVerb {
     @Option(names = "--dry-run", description = "Show the moves without making them.")
     boolean dryRun;
 
-    record Move(String topic, int partition, @Nullable Long from, long to) {}
-
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        Map<TopicPartition, OffsetAndMetadata> commits = Offsets.commits(admin, group);
-        Map<TopicPartition, Long> committed = Offsets.of(commits);
-        var moves = new ArrayList<Move>();
-        var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+        List<GroupSeek.Move> moves = new GroupSeek(group, place, topics, onlyPartitions, backOnly, dryRun).run(admin);
         var table = new Table("TOPIC", "PARTITION", "FROM", "TO");
-        Set<TopicPartition> partitions = partitions(admin, committed.keySet());
-        Map<TopicPartition, Long> targets = targets(admin, partitions);
-        if (backOnly) {
-            Map<TopicPartition, Long> unread = Offsets.at(OffsetSpec.earliest(), admin, partitions);
-            unread.putAll(committed);
-            targets.replaceAll((at, target) -> Math.min(target, unread.getOrDefault(at, 0L)));
-        }
-        targets.forEach((at, offset) -> {
-            moves.add(new Move(at.topic(), at.partition(), committed.get(at), offset));
-            // A commit keeps its epoch, by which Java's consumer notices that messages before it were lost.
-            if (!backOnly || !(commits.get(at) instanceof OffsetAndMetadata commit)) {
-                offsets.put(at, new OffsetAndMetadata(offset));
-            } else if (offset < commit.offset()) {
-                offsets.put(at, new OffsetAndMetadata(offset, commit.leaderEpoch(), ""));
-            }
-            table.row(at.topic(), at.partition(), Objects.toString(committed.get(at), ""), offset);
-        });
-        if (!dryRun && offsets.isEmpty()) {
-            requireNoMembers(admin);
-        } else if (!dryRun) {
-            try {
-                await(admin.alterConsumerGroupOffsets(group, offsets).all());
-            } catch (UnknownMemberIdException e) {
-                throw GroupCommand.stillActive(group);
-            }
-        }
+        moves.forEach(move -> table.row(move.topic(), move.partition(), Objects.toString(move.from(), ""), move.to()));
         output.print(moves, () -> table + (dryRun ? "\nNothing was changed." : ""));
-    }
-
-    /** They may be beyond their commits, so the operator mustn't hear that there was nothing to move. */
-    private void requireNoMembers(Admin admin) throws InterruptedException {
-        if (await(admin.describeConsumerGroups(List.of(group)).all()).values().stream()
-                .anyMatch(found -> !found.members().isEmpty())) {
-            throw GroupCommand.stillActive(group);
-        }
-    }
-
-    private Set<TopicPartition> partitions(Admin admin, Set<TopicPartition> committed) throws InterruptedException {
-        Set<TopicPartition> partitions = new HashSet<>(topics.isEmpty() ? committed : Set.of());
-        for (String topic : topics) {
-            await(topic, admin.describeTopics(List.of(topic)).allTopicNames())
-                    .values()
-                    .forEach(found -> found.partitions()
-                            .forEach(partition -> partitions.add(new TopicPartition(topic, partition.partition()))));
-        }
-        if (partitions.isEmpty()) {
-            throw new CommandFailure("group " + group + " has committed nothing; name what it reads with --topic");
-        }
-        partitions.removeIf(each -> !onlyPartitions.isEmpty() && !onlyPartitions.contains(each.partition()));
-        if (partitions.isEmpty()) {
-            throw new CommandFailure("none of the topics has a partition in " + onlyPartitions);
-        }
-        return partitions;
-    }
-
-    private Map<TopicPartition, Long> targets(Admin admin, Set<TopicPartition> partitions) throws InterruptedException {
-        Map<TopicPartition, Long> starts = Offsets.at(OffsetSpec.earliest(), admin, partitions);
-        Map<TopicPartition, Long> targets = Offsets.at(OffsetSpec.latest(), admin, partitions);
-        if (place.equals("start")) {
-            return starts;
-        } else if (place.matches("\\d{1,18}")) {
-            targets.replaceAll((at, end) -> Math.clamp(Long.parseLong(place), starts.getOrDefault(at, 0L), end));
-        } else if (!place.equals("end")) {
-            // A partition with no message since then stays at its end.
-            Offsets.at(OffsetSpec.forTimestamp(time().toEpochMilli()), admin, partitions)
-                    .forEach((at, offset) -> targets.computeIfPresent(at, (_, end) -> offset < 0 ? end : offset));
-        }
-        return targets;
-    }
-
-    private Instant time() {
-        try {
-            return Instant.parse(place);
-        } catch (DateTimeParseException e) {
-            throw new CommandFailure(
-                    CommandFailure.MISUSED,
-                    "--to takes start, end, an offset or a time like 2027-01-04T09:00:00Z, not '" + place + "'");
-        }
     }
 }

@@ -1,5 +1,8 @@
 package quire.cli.queue;
 
+import quire.admin.Answers;
+import quire.admin.QueueReport;
+
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -29,7 +32,7 @@ public final class QueueCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            List<String> names = KafkaClients.await(
+            List<String> names = Answers.await(
                             admin.listGroups(ListGroupsOptions.forShareGroups()).all())
                     .stream()
                     .map(GroupListing::groupId)
@@ -37,7 +40,7 @@ public final class QueueCommand {
                     .sorted()
                     .toList();
             List<QueueReport> reports = QueueReport.fetch(admin, clients, names);
-            output.print(reports, () -> QueueReport.tableOf(reports));
+            output.print(reports, () -> QueueTables.of(reports));
         }
     }
 
@@ -52,7 +55,7 @@ public final class QueueCommand {
         @Override
         protected void run(Admin admin) throws InterruptedException {
             QueueReport report = QueueReport.fetch(admin, clients, group);
-            output.print(report, report::forPeople);
+            output.print(report, () -> QueueTables.describe(report));
         }
     }
 }

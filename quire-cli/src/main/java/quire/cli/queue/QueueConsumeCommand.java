@@ -1,5 +1,7 @@
 package quire.cli.queue;
 
+import quire.admin.Answers;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,7 @@ final class QueueConsumeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         try (Admin admin = clients.admin()) {
-            KafkaClients.await(topic, admin.describeTopics(List.of(topic)).allTopicNames());
+            Answers.await(topic, admin.describeTopics(List.of(topic)).allTopicNames());
         }
         var printer = new MessagePrinter(json);
         // A message that is fetched beyond the count would have had a delivery for nothing.

@@ -1,5 +1,8 @@
 package quire.cli.support;
 
+import quire.admin.Answers;
+import quire.admin.ClientFactory;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,8 +24,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quire.model.metadata.Address;
 
-/** Makes stock Kafka clients that give up as soon as a person at a terminal would. */
-public final class KafkaClients {
+/** Kafka clients for the cluster that the command line names. */
+public final class KafkaClients extends ClientFactory {
     @Mixin
     public Bootstrap bootstrap;
 
@@ -38,23 +41,7 @@ public final class KafkaClients {
         return clients;
     }
 
-    public Admin admin() {
-        return Admin.create(adminSettings());
-    }
-
-    public Map<String, Object> adminSettings() {
-        return settings(Map.of("request.timeout.ms", 10_000, "default.api.timeout.ms", 30_000));
-    }
-
-    public KafkaProducer<byte[], byte[]> producer() {
-        return producer(Map.of());
-    }
-
-    public KafkaProducer<byte[], byte[]> producer(Map<String, Object> own) {
-        var defaults = new HashMap<>(own);
-        defaults.putAll(Map.of("request.timeout.ms", 10_000, "max.block.ms", 15_000, "delivery.timeout.ms", 60_000));
-        return new KafkaProducer<>(settings(defaults), new ByteArraySerializer(), new ByteArraySerializer());
-    }
+    
 
     public KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> own) {
         var defaults = new HashMap<>(own);
@@ -69,34 +56,10 @@ public final class KafkaClients {
         return new KafkaShareConsumer<>(settings(own), new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** Throws what the request failed with, unwrapped. */
-    public static <T> T await(Future<T> answer) throws InterruptedException {
-        try {
-            return answer.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e.getCause());
-        }
-    }
-
-    /** The same for a request about one topic, since Kafka's error doesn't name it. */
-    public static <T> T await(String topic, Future<T> answer) throws InterruptedException {
-        try {
-            return await(answer);
-        } catch (UnknownTopicOrPartitionException e) {
-            throw noSuchTopic(topic);
-        }
-    }
-
-    public static CommandFailure noSuchTopic(String topic) {
-        return new CommandFailure(
-                "there is no topic " + topic + "; see `quire topic list`, or `quire topic create " + topic + "`");
-    }
+    
 
     public static CommandFailure explain(KafkaException thrown) {
-        Throwable cause = thrown;
-        while (cause.getClass() == KafkaException.class && cause.getCause() != null) {
-            cause = cause.getCause();
-        }
+        Throwable cause = Answers.causeOf(thrown);
         String message = Objects.toString(cause.getMessage(), cause.getClass().getSimpleName());
         return cause instanceof TimeoutException
                 ? new CommandFailure(
@@ -105,7 +68,8 @@ public final class KafkaClients {
                 : new CommandFailure(message);
     }
 
-    private Map<String, Object> settings(Map<String, Object> defaults) {
+    @Override
+protected Map<String, Object> settings(Map<String, Object> defaults) {
         List<Address> usable = BootstrapProbe.usable(bootstrap.addresses());
         if (usable.isEmpty()) {
             throw bootstrap.unreachable();

@@ -1,5 +1,7 @@
 package quire.cli.support;
 
+import quire.admin.Answers;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,7 +28,7 @@ public final class Table {
 
     /** NOT_READY is shown as not-ready. */
     public static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return Answers.word(constant);
     }
 
     /** Quiet and hot journals are a million times apart, so no one unit will do. */

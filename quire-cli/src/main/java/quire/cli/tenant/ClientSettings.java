@@ -1,5 +1,7 @@
 package quire.cli.tenant;
 
+import quire.admin.Answers;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +88,7 @@ final class ClientSettings {
     /** Clients may be told other addresses than the operator uses, such as a front door's. */
     private static String advertisedBy(Bootstrap cluster) {
         try (Admin admin = KafkaClients.of(cluster).admin()) {
-            return KafkaClients.await(admin.describeCluster().nodes()).stream()
+            return Answers.await(admin.describeCluster().nodes()).stream()
                     .sorted(Comparator.comparingInt(Node::id))
                     .limit(MOST_BOOTSTRAP_NODES)
                     .map(node -> new Address(node.host(), node.port()).toString())

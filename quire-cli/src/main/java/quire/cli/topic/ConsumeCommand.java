@@ -1,5 +1,7 @@
 package quire.cli.topic;
 
+import quire.admin.Answers;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -148,7 +150,7 @@ final class ConsumeCommand implements Callable<Integer> {
                 .toList();
         if (found.isEmpty()) {
             throw partition == null
-                    ? KafkaClients.noSuchTopic(topic)
+                    ? Answers.noSuchTopic(topic)
                     : new CommandFailure("there is no partition " + partition + " of " + topic);
         }
         return found;
@@ -212,7 +214,7 @@ final class ConsumeCommand implements Callable<Integer> {
     private boolean othersKeep(Set<TopicPartition> partitions, String groupId, String self)
             throws InterruptedException {
         try (Admin admin = clients.admin()) {
-            ConsumerGroupDescription found = Objects.requireNonNull(KafkaClients.await(
+            ConsumerGroupDescription found = Objects.requireNonNull(Answers.await(
                             admin.describeConsumerGroups(List.of(groupId)).all())
                     .get(groupId));
             return found.groupState() == GroupState.STABLE

@@ -1,5 +1,7 @@
 package quire.cli.topic;
 
+import quire.admin.Answers;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -90,7 +92,7 @@ final class ProduceCommand implements Callable<Integer> {
                 throw new CommandFailure(topic + " has no partition " + partition + ": its last is " + (count - 1));
             }
         } catch (TimeoutException e) {
-            throw e.getCause() instanceof UnknownTopicOrPartitionException ? KafkaClients.noSuchTopic(topic) : e;
+            throw e.getCause() instanceof UnknownTopicOrPartitionException ? Answers.noSuchTopic(topic) : e;
         }
     }
 

@@ -1,5 +1,7 @@
 package quire.cli.topic;
 
+import quire.admin.Answers;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +49,7 @@ final class SameTopic implements AutoCloseable {
                 var described = admin.describeTopics(List.of(name), options)
                         .topicNameValues()
                         .get(name);
-                return KafkaClients.await(name, Objects.requireNonNull(described))
+                return Answers.await(name, Objects.requireNonNull(described))
                         .topicId();
             } catch (TimeoutException e) {
                 if (tries == TRIES) {

@@ -1,6 +1,8 @@
 package quire.cli.topic;
 
-import static quire.cli.support.KafkaClients.await;
+import quire.admin.TopicDetails;
+
+import static quire.admin.Answers.await;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -113,8 +115,8 @@ public final class TopicCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            TopicDetails details = TopicDetails.fetch(admin, new ClusterApi(clients.bootstrap), topic);
-            output.print(details, details::forPeople);
+            TopicDetails details = TopicDetails.fetch(admin, topic, _ -> true, () -> TopicText.placement(new ClusterApi(clients.bootstrap), topic));
+            output.print(details, () -> TopicText.forPeople(details));
         }
     }
 

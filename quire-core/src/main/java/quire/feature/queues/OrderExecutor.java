@@ -51,7 +51,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         };
     }
 
-    private QueueStatus describe(Route route) {
+    QueueStatus describe(Route route) {
         QueueState state = led.committed().find(route.pieceId(), group);
         PieceView piece = led.piece(route.pieceId());
         if (state == null || piece == null) {

@@ -229,6 +229,15 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
     /** The caller's groups in these journals. It fails unless this node coordinates all their shards. */
     public CompletableFuture<List<ListedGroup>> list(
             Caller caller, ListGroupsRequestData request, List<Integer> journals) {
+        return list(caller, journals, shard -> shard.list(caller, request));
+    }
+
+    /** The same with their offsets. */
+    public CompletableFuture<List<GroupSummary>> summarise(Caller caller, int journal) {
+        return list(caller, List.of(journal), shard -> shard.summarise(caller));
+    }
+
+    private <T> CompletableFuture<List<T>> list(Caller caller, List<Integer> journals, Function<HostedShard, CompletableFuture<List<T>>> groupsOf) {
         Shards running = shards;
         var leaderships = new ArrayList<LedJournal>();
         var all = new ArrayList<HostedShard>();
@@ -242,7 +251,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         }
         return Futures.all(all.stream()
                         .filter(shard -> shard.mayHoldGroupsOf(caller))
-                        .map(shard -> shard.list(caller, request))
+                        .map(groupsOf)
                         .toList())
                 .exceptionallyCompose(_ -> refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
                 .thenCompose(listed -> confirm(leaderships)

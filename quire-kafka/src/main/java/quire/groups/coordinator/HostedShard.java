@@ -1,5 +1,7 @@
 package quire.groups.coordinator;
 
+import java.util.function.BiFunction;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -165,6 +167,16 @@ final class HostedShard implements GroupWork {
 
     /** Any thread. A group that isn't loaded is listed whatever the filters, since it may match them. */
     CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
+        return list(caller, request, (listed, _) -> listed);
+    }
+
+    /** Any thread. */
+    CompletableFuture<List<GroupSummary>> summarise(Caller caller) {
+        return list(caller, new ListGroupsRequestData(),
+                (listed, committed) -> GroupSummary.of(listed, group(listed.groupId()), Objects.requireNonNull(state), committed, catalog));
+    }
+
+    private <T> CompletableFuture<List<T>> list(Caller caller, ListGroupsRequestData request, BiFunction<ListedGroup, Long, T> describe) {
         return inTurnOf(
                 Objects.requireNonNullElse(caller.tenant(), Tenant.OPERATOR),
                 true,
@@ -179,8 +191,8 @@ final class HostedShard implements GroupWork {
                     }
                     listed.removeIf(group ->
                             !caller.mayName(group.groupId()) || tenants.holdsDeleted(Topic.tenantOf(group.groupId())));
-                    return listed;
-                }));
+                    return listed.stream().map(group -> describe.apply(group, committed)).toList();
+}));
     }
 
     /** Any thread. See {@link ShardTransactions#end}. */

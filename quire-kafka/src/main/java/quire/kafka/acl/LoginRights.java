@@ -1,5 +1,7 @@
 package quire.kafka.acl;
 
+import java.util.function.Predicate;
+
 import java.net.InetAddress;
 import java.util.BitSet;
 import org.apache.kafka.common.acl.AclOperation;
@@ -12,7 +14,8 @@ import quire.model.metadata.TenantAcls;
 public final class LoginRights {
     private static final AclOperation[] OPERATIONS = AclOperation.values();
 
-    private final TenantAcls row;
+    private final boolean dependOnAddress;
+private final TenantAcls row;
     private final AclIndex index;
     private final BitSet[] allowing = new BitSet[OPERATIONS.length];
     private final BitSet[] denying = new BitSet[OPERATIONS.length];
@@ -21,8 +24,10 @@ public final class LoginRights {
         this.row = row;
         index = AclIndex.of(row);
         String address = from.getHostAddress();
+Predicate<Acl> isForLogin = acl -> acl.login().equals(Acl.ANY) || acl.login().equals(login);
+dependOnAddress = row.acls().stream().anyMatch(isForLogin.and(acl -> !acl.host().equals(Acl.ANY)));
         BitSet own = index.select(
-                acl -> (acl.login().equals(Acl.ANY) || acl.login().equals(login)) && isFrom(acl.host(), from, address));
+                acl -> isForLogin.test(acl) && isFrom(acl.host(), from, address));
         for (AclOperation operation : OPERATIONS) {
             allowing[operation.ordinal()] =
                     index.select(acl -> acl.allows() && (isFor(acl, operation) || implies(acl, operation)));
@@ -52,6 +57,11 @@ public final class LoginRights {
     }
 
     /** An IPv6 address can be written in several ways. */
+    /** Whether the same login could have other rights from another address. */
+    public boolean dependOnAddress() {
+        return dependOnAddress;
+    }
+
     private static boolean isFrom(String host, InetAddress from, String address) {
         return host.equals(Acl.ANY)
                 || (host.contains("/")

@@ -1,5 +1,7 @@
 package quire.kafka.auth;
 
+import java.util.Locale;
+
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,14 +26,14 @@ public final class AccessPolicy {
     private static CompletableFuture<? extends ApiMessage> serve(
             ApiSpec.ByHandler api, Audited audited, RequestContext context, ApiMessage request) {
         RequiredAccess access = api.access().apply(request);
-        Errors refusal = refusalOf(access, context.caller(), false);
+        Errors refusal = refusalOf(access, context, false);
         if (refusal != Errors.NONE) {
             RequestAudit.refused(context, refusal);
             return CompletableFuture.failedFuture(refusal.exception());
         }
         CompletableFuture<? extends ApiMessage> reply = api.handler().apply(context, request);
-        if (audited != Audited.ALWAYS) {
-            Errors ofItems = refusalOf(access, context.caller(), true);
+        Errors ofItems = refusalOf(access, context, true);
+if (audited != Audited.ALWAYS) {
             if (ofItems != Errors.NONE) {
                 RequestAudit.refused(context, ofItems);
             }
@@ -42,13 +44,28 @@ public final class AccessPolicy {
                 context.executor());
     }
 
-    private static Errors refusalOf(RequiredAccess access, Caller caller, boolean ofItems) {
-        return access.needs().stream()
-                .filter(need -> (need.check() == RequiredAccess.Check.EACH_ITEM) == ofItems)
-                .filter(need -> !isAllowed(need, caller))
-                .map(need -> errorFor(need.type()))
+    private static Errors refusalOf(RequiredAccess access, RequestContext context, boolean ofItems) {
+        for (RequiredAccess.Need need : access.needs()) {
+            if ((need.check() == RequiredAccess.Check.EACH_ITEM) == ofItems && !isAllowed(need, context.caller())) {
+                tellTenant(need, context);
+                return errorFor(need.type());
+            }
+        }
+        return Errors.NONE;
+    }
+
+    private static void tellTenant(RequiredAccess.Need need, RequestContext context) {
+        Caller caller = context.caller();
+        String name = need.names().stream()
+                .filter(each -> need.type() != ResourceType.CLUSTER && !caller.may(need.operation(), need.type(), each))
                 .findFirst()
-                .orElse(Errors.NONE);
+                .orElse("");
+        String reason = need.check() == RequiredAccess.Check.OPERATORS
+                ? "Only an operator may do that."
+                : !name.isEmpty() && !caller.mayName(name)
+                        ? "The name doesn't begin with the tenant's."
+                        : "No ACL allows this login %s on the %s.".formatted(need.operation(), need.type().name().toLowerCase(Locale.ROOT).replace('_', ' '));
+        context.allowance().refusals().add(caller, context.header().apiKey(), name, errorFor(need.type()).name(), reason);
     }
 
     private static boolean isAllowed(RequiredAccess.Need need, Caller caller) {

@@ -56,15 +56,7 @@ public final class SaslGate implements ClientSession.Reception {
         return new SaslSession(this, stranger, stranger.call().from().getAddress(), new ConnectionAllowance(accounts));
     }
 
-    /** Null if the login has gone since its password was checked. */
-    @Nullable
-    Caller callerFor(Login login, InetAddress from) {
-        if (login.tenant().equals(Tenant.OPERATOR)) {
-            return Caller.operator(login, () -> logins.isCurrent(login));
-        }
-        Tenant tenant = tenants.named(login.tenant());
-        return tenant != null && tenant.logins().contains(login) ? Caller.tenant(login, from, tenant, tenants) : null;
-    }
+    
 
     private static ApiRoute login(ApiKeys key, Endpoint endpoint) {
         return ApiRoute.forGreeting(

@@ -1,5 +1,8 @@
 package quire.kafka.auth;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+import quire.kafka.quota.RecentRefusals;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetAddress;
@@ -184,7 +187,10 @@ final class SaslSession implements ClientSession {
                             if (synced
                                     && (refused.claim() == null
                                             || lobby.logins.stillHolds(refused.verdict(), refused.claim()))) {
-                                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
+                                if (refused.claim() instanceof Logins.Claim claim && claim.login() instanceof Login known) {
+tellTenant(known, Errors.SASL_AUTHENTICATION_FAILED.name(), message);
+}
+refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
                             } else {
                                 hangUp(exchange);
                             }
@@ -199,13 +205,14 @@ final class SaslSession implements ClientSession {
     }
 
     private boolean admit(Login accepted) {
-        Caller known = lobby.callerFor(accepted, from);
+        Caller known = lobby.logins.callerFor(accepted, from);
         if (gone || known == null) {
             return false;
         }
         if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant(), stranger.mostForOneTenant())) {
             Audit.refusal(
                     accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
+tellTenant(accepted, "DISCONNECTED", "The tenant had all the connections to one node that it may.");
             return false;
         }
         stranger.recognise();
@@ -213,6 +220,11 @@ final class SaslSession implements ClientSession {
         login = accepted;
         caller = known;
         return true;
+    }
+
+    private void tellTenant(Login refused, String error, String reason) {
+        allowance.refusals().add(refused.tenant(), lobby.tenants.idOf(refused.tenant()).value(),
+                new RecentRefusals.Cause(refused.name(), ApiKeys.SASL_AUTHENTICATE.name, "", error, reason));
     }
 
     private void goOn(InFlightRequest exchange, byte[] bytes) {

@@ -209,23 +209,30 @@ public final class InFlightRequest {
     }
 
     private Reply encode(ApiMessage response, short version, ObjectSerializationCache sizes, int bytes) {
-        noteThrottling(response, version);
+        noteRefusals(response, version, bytes);
         return Reply.encode(header, response, version, sizes, bytes, loop().allocator());
     }
 
     /** For a response without records. Any thread may call this. */
     Reply encodeEdited(ApiMessage response, ObjectSerializationCache sizes, int bytes, UnaryOperator<ByteBuffer> edit) {
-        noteThrottling(response, version());
+        noteRefusals(response, version(), bytes);
         ByteBuffer body = ByteBuffer.allocate(bytes);
         response.write(new ByteBufferAccessor(body), sizes, version());
         return Reply.copy(header, edit.apply(body.flip()), loop().allocator());
     }
 
-    private void noteThrottling(ApiMessage response, short version) {
+    private void noteRefusals(ApiMessage response, short version, int bytes) {
         int throttleMillis = lane.route.waitMillis(allowance());
         if (throttleMillis > 0) {
             ThrottleNotice.add(response, version, throttleMillis);
             loop().counters.throttled.increment();
+        }
+        if (allowance().isTenants()) {
+            var notes = new RefusalNotes(visitor().caller(), header.apiKey(), allowance().refusals());
+            notes.search(response, bytes);
+            if (throttleMillis > 0) {
+                notes.noteThrottling(allowance().quotaInDebt(header.apiKey()));
+            }
         }
     }
 

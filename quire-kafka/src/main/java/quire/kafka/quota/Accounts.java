@@ -20,7 +20,9 @@ import quire.model.metadata.Tenants;
 public final class Accounts {
     private static final int FIRST_PRUNING_SIZE = 64;
 
-    private final Broker broker;
+    public final RecentRefusals refusals;
+
+private final Broker broker;
     private final boolean hasLogins;
     private final Tenants tenants;
     private final Executor background;
@@ -37,6 +39,7 @@ public final class Accounts {
      */
     public Accounts(Broker broker, boolean hasLogins, Executor background) {
         this.broker = broker;
+this.refusals = new RecentRefusals(broker.cluster().catalog());
         this.hasLogins = hasLogins;
         this.tenants = broker.cluster().catalog().tenants();
         this.background = background;

@@ -229,6 +229,19 @@ public final class ConnectionAllowance {
         return Math.clamp(Math.ceilDiv(fetchHeldUntilNanos - now, 1_000_000), 0, debtMillis);
     }
 
+    /** The quota for which such a request has to wait, if it has to. */
+    public Quota quotaInDebt(ApiKeys key) {
+        return debt(own, Quota.REQUESTS) > 0 ? Quota.REQUESTS : switch (key) {
+            case PRODUCE -> Quota.BYTES_IN;
+            case FETCH, SHARE_FETCH -> Quota.BYTES_OUT;
+            default -> Quota.REQUESTS;
+        };
+    }
+
+    public RecentRefusals refusals() {
+        return accounts.refusals;
+    }
+
     /** For a request that will be recorded in the audit log. */
     public int auditWaitMillis() {
         return own == null ? 0 : own.audit.waitMillis();

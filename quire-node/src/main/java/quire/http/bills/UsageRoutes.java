@@ -75,9 +75,7 @@ public final class UsageRoutes {
     }
 
     public Response ledgers(Request request) {
-        return new Response(
-                Response.OK,
-                "application/octet-stream",
+        return Response.bytes(
                 node.billing().statement(BillQuery.of(request)::wants).encode());
     }
 

@@ -1,5 +1,8 @@
 package quire.http.client;
 
+import quire.http.inventory.InventoryShare;
+import quire.kafka.quota.RecentRefusals;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -178,6 +181,15 @@ public final class ApiClient {
 
     public RestoreReport restoreProgress() throws IOException {
         return Json.read(call("GET", "api/restore"), RestoreReport.class);
+    }
+
+    /** @param tenant null for all */
+    public InventoryShare inventory(@Nullable String tenant) throws IOException {
+        return InventoryShare.decode(call("GET", "api/node/inventory" + (tenant == null ? "" : "?tenant=" + escape(tenant))));
+    }
+
+    public List<RecentRefusals.Repeated> refusals(String tenant, long tenantId) throws IOException {
+        return List.of(Json.read(call("GET", "api/node/refusals?tenant=" + escape(tenant) + "&id=" + tenantId), RecentRefusals.Repeated[].class));
     }
 
     public Holdings holdings() throws IOException {

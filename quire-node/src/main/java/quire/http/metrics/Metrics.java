@@ -1,5 +1,10 @@
 package quire.http.metrics;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.SharedAnswer;
+
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -39,7 +44,7 @@ public final class Metrics {
 
     private Metrics() {}
 
-    public static Response scrape(NodeStatusReport report, NodeView node) {
+    public static Response scrape(NodeStatusReport report, NodeView node, SharedAnswer<Inventory> inventory) {
         ClusterState cluster = node.broker().cluster();
         var metrics = new Metrics();
         metrics.node(report);
@@ -57,6 +62,8 @@ public final class Metrics {
         // Zeroes from a starting node would pass for an empty, healthy cluster.
         if (cluster.version() > 0) {
             metrics.cluster(cluster);
+metrics.zones(cluster.topology());
+LagMetrics.write(node, inventory, metrics.out);
             metrics.condition(cluster.topology().conditionOf(report.id()));
         }
         if (node.tls() instanceof Tls tls) {
@@ -237,6 +244,22 @@ public final class Metrics {
                     .count();
             out.gauge("quire.cluster.journals", journals, "As the controller last said.", "health", lower(health));
         }
+    }
+
+    private void zones(Topology topology) {
+        topology.nodes().values().stream()
+                .filter(node -> !node.rack().isEmpty() && node.duty() != NodeInfo.Duty.DECOMMISSION)
+                .collect(Collectors.groupingBy(NodeInfo::rack, Collectors.filtering(NodeInfo::isRunning, Collectors.counting())))
+                .forEach((zone, running) -> out.gauge("quire.zone.running.nodes", running, "By the setting `rack`.", "zone", zone));
+        long atRisk = topology.journals().stream()
+                .filter(row -> healthOf(row, topology) == ClusterReport.Health.HEALTHY && dependsOnOneZone(row, topology))
+                .count();
+        out.gauge("quire.zone.dependent.journals", atRisk, "Journals with all copies in sync that the loss of one zone would stop.");
+    }
+
+    private static boolean dependsOnOneZone(JournalRow row, Topology topology) {
+        List<String> zones = topology.inSyncNodes(row).stream().map(id -> topology.node(id) instanceof NodeInfo node ? node.rack() : "").toList();
+        return zones.stream().anyMatch(zone -> !zone.isEmpty() && zones.size() - Collections.frequency(zones, zone) < JournalRow.MIN_COPIES);
     }
 
     private static ClusterReport.Health healthOf(JournalRow row, Topology topology) {

@@ -1,71 +1,85 @@
-// Asks for /api/cluster once a second while the page is in view. Nothing here grows with the number of partitions.
-import { showNodes } from './nodes.js';
-import { api, byId, byteRate, count, element, faint, table } from './page.js';
-import { link, startSearch } from './search.js';
-import { showTraffic } from './traffic.js';
+// Logs in, and shows the view that the address names.
+import { api, logIn, logOut, needsLogin } from './api.js';
+import { showGroup } from './group.js';
+import { showList } from './lists.js';
+import { showOverview } from './overview.js';
+import { badge, button, byId, element, faint, present } from './page.js';
+import { reloadPanels } from './panel.js';
+import { addressOf, here, link, whenTyped } from './place.js';
+import { showQueue } from './queue.js';
+import { showSearch } from './search.js';
+import { showTenant } from './tenant.js';
+import { showTopic } from './topic.js';
 
-const REFRESH_MILLIS = 1000;
-const TENANTS_SHOWN = 10;
-const EVENTS_SHOWN = 200;
+/** A view with a `parent` shows one of that list's things. */
+const viewsFor = user => new Map(Object.entries({
+  '': user.tenant ? { title: 'Overview', show: showTenant } : { title: 'Cluster', show: showOverview },
+  ...!user.tenant && { tenants: { title: 'Tenants', show: showList }, tenant: { parent: 'tenants', show: showTenant } },
+  topics: { title: 'Topics', show: showList },
+  groups: { title: 'Groups', show: showList },
+  queues: { title: 'Queues', show: showList },
+  topic: { parent: 'topics', show: showTopic },
+  group: { parent: 'groups', show: showGroup },
+  queue: { parent: 'queues', show: showQueue },
+  search: { show: showSearch },
+}));
 
-function showHealth(health, problems) {
-  Object.assign(byId('health'), { textContent: health, className: health.toLowerCase() });
-  byId('problems').replaceChildren(...problems.map(problem => element('li', {}, problem)));
-  document.title = `Quire: ${health.toLowerCase()}`;
-}
-
-/** Every node notes the whole cluster's changes, so the one that has run longest knows the most. Each adds its own. */
-function showEvents(reports) {
-  const eldest = reports.reduce((a, b) => a.uptimeMillis > b.uptimeMillis ? a : b);
-  const rows = reports
-    .flatMap(report => report.engine.events
-      .filter(event => event.own || report === eldest)
-      .map(event => ({ ...event, text: event.text.replace('This node', `Node ${report.id}`) })))
-    .toReversed()
-    .sort((a, b) => a.agoMillis - b.agoMillis)
-    .slice(0, EVENTS_SHOWN)
-    .map(event => [new Date(Date.now() - event.agoMillis).toLocaleTimeString('en-GB'), event.text]);
-  byId('events').replaceChildren(rows.length ? table([], rows) : faint('None yet'));
-}
-
-function showTenants(reports) {
-  const rates = new Map();
-  for (const { tenant, bytesPerSecond } of reports.flatMap(report => report.engine.busiestTenants)) {
-    rates.set(tenant, (rates.get(tenant) ?? 0) + bytesPerSecond);
+function draw(place, user) {
+  const views = viewsFor(user);
+  const key = views.has(place.view) ? place.view : '';
+  const { parent, show, title = parent ? place.name : 'Search' } = views.get(key);
+  document.title = `${title} · Quire`;
+  byId('nav').replaceChildren(...[...views].filter(([, view]) => view.title)
+    .map(([view, { title }]) => link(title, { view }, { ariaCurrent: view === (parent ?? key) ? 'page' : null })));
+  byId('heading').replaceChildren(...present([parent && [link(views.get(parent).title, { view: parent }), faint('/')], element('h1', {}, title)]));
+  byId('view').replaceChildren(...present(show(place, user)));
+  if (key !== 'search' || document.activeElement !== byId('search')) {
+    byId('search').value = key === 'search' ? place.q ?? '' : '';
+    byId('view').focus({ preventScroll: true });
   }
-  const hottest = [...rates].sort((a, b) => b[1] - a[1]).slice(0, TENANTS_SHOWN);
-  const rows = hottest.map(([tenant, rate]) => {
-    const bar = element('div', { className: 'bar' });
-    bar.style.width = `${100 * rate / hottest[0][1]}%`;
-    return [link(tenant, { q: `${tenant}.`, tenant }), bar, byteRate(rate)];
-  });
-  byId('tenants').replaceChildren(rows.length ? table([], rows) : faint('Nobody is writing'));
 }
 
-function show(cluster) {
-  const reports = cluster.nodes.map(node => node.report).filter(Boolean);
-  showHealth(cluster.health[0] + cluster.health.slice(1).toLowerCase(), cluster.problems);
-  byId('summary').textContent = `${cluster.nodes.length} nodes · ${count(cluster.journals.length)} journals · `
-    + (cluster.topics === null ? 'topics unknown' : `${count(cluster.topics)} topics · ${count(cluster.partitions)} partitions`)
-    + ` · seen from node ${cluster.askedNode}`;
-  showNodes(cluster);
-  showTraffic(reports);
-  showEvents(reports);
-  showTenants(reports);
-}
+function start(identity) {
+  const user = { ...identity, isReadOnly: identity.restricted && !identity.tenant };
+  let drawn = here();
+  byId('login').remove();
+  byId('app').hidden = false;
+  byId('who').replaceChildren(...present(user.login
+    ? [element('b', {}, user.login), user.restricted && badge(user.isReadOnly ? 'read-only' : 'restricted'), button('Log out', logOut)]
+    : faint('Authentication is off')));
+  draw(drawn, user);
 
-async function refresh() {
-  if (!document.hidden) {
-    try {
-      show(await api('cluster'));
-      document.body.className = '';
-    } catch (failure) {
-      showHealth('No answer', [`This node doesn't answer (${failure.message}). Every other node serves this page too.`]);
-      document.body.className = 'stale';
+  addEventListener('hashchange', () => {
+    // Sorting, paging and typing keep the page, and so the focus.
+    const kept = { sort: null, page: null, days: null, ...document.activeElement.matches('#filter, #search') && { q: null } };
+    if (addressOf({ ...drawn, ...kept }) === addressOf({ ...here(), ...kept })) {
+      reloadPanels();
+    } else {
+      draw(here(), user);
     }
-  }
-  setTimeout(refresh, REFRESH_MILLIS);
+    drawn = here();
+    scrollTo(0, 0);
+  });
+  whenTyped(byId('search'), q => q && location[here().view === 'search' ? 'replace' : 'assign'](addressOf({ view: 'search', q })));
+  addEventListener('keydown', event => {
+    if (event.key === '/' && !event.target.closest('input, select, dialog')) {
+      event.preventDefault();
+      byId('search').focus();
+    }
+  });
 }
 
-startSearch();
-refresh();
+function askForLogin(problem) {
+  byId('login').hidden = false;
+  byId('login-error').textContent = problem;
+  byId(byId('login-name').value ? 'login-password' : 'login-name').select();
+}
+
+byId('login').addEventListener('submit', event => {
+  event.preventDefault();
+  logIn(byId('login-name').value.trim(), byId('login-password').value)
+    .then(() => api('session'))
+    .then(start, failure => askForLogin(failure.message));
+});
+
+api('session').then(start, failure => askForLogin(needsLogin(failure) ? '' : failure.message));

@@ -34,13 +34,10 @@ function card(node, cluster) {
     element('div', { className: 'journals' }, ...marks));
 }
 
-let drawn = '';
-
 export function showNodes(cluster) {
   const cards = element('div', {}, ...cluster.nodes.map(node => card(node, cluster)));
   // Replacing the cards would take away a tooltip that someone is reading.
-  if (cards.innerHTML !== drawn) {
-    drawn = cards.innerHTML;
+  if (cards.innerHTML !== byId('nodes').innerHTML) {
     byId('nodes').replaceChildren(...cards.children);
   }
 }

@@ -92,7 +92,7 @@ class OffsetGapTest {
             assertThat(cluster.quire("group", "describe", "behind").checked()).contains("a lag of 5.");
             assertThat(cluster.node(1).get("/api/topic/pieces?name=" + TOPIC).body())
                     .contains("[{\"from\":1,\"to\":" + written.getFirst().replace(" new", "}]"));
-            assertThat(cluster.node(1).get("/api/group?name=behind").body()).contains("\"lag\":5}");
+            assertThat(cluster.node(1).get("/api/group?name=behind").body()).contains("\"lag\":5,\"member\":");
         }
     }
 

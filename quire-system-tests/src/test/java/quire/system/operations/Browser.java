@@ -60,26 +60,43 @@ final class Browser implements AutoCloseable {
                 .join();
         call("Runtime.enable", Map.of());
         call("Log.enable", Map.of());
+// A test cluster's authority is its own.
+call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
     }
 
     void open(String url) {
         call("Page.navigate", Map.of("url", url));
     }
 
+    /** Replaces what the control has. */
     void type(String selector, String text) {
-        evaluate("document.querySelector(`" + selector + "`).focus()");
+        act(selector, "focus()");
+        act(selector, "select()");
         call("Input.insertText", Map.of("text", text));
     }
 
+    void press(String key, String text) {
+        call("Input.dispatchKeyEvent", Map.of("type", "keyDown", "key", key, "text", text, "windowsVirtualKeyCode", (int) text.charAt(0)));
+        call("Input.dispatchKeyEvent", Map.of("type", "keyUp", "key", key));
+    }
+
     void click(String selector) {
-        evaluate("document.querySelector(`" + selector + "`).click()");
+        act(selector, "click()");
+    }
+
+    private void act(String selector, String method) {
+        Await.until(selector + " can be used", LIMIT, () -> evaluate(
+                "(found => (found?.%s, !!found))(document.querySelector(`%s:not(:disabled, [hidden] *)`))".formatted(method, selector)).asBoolean());
+    }
+
+    String text(String selector) {
+        return evaluate("document.querySelector(`" + selector + "`)?.innerText ?? ''").asText();
     }
 
     /** Waits until the element shows text in which the pattern is found. */
     void awaitText(String selector, String pattern) {
         Await.until(selector + " shows " + pattern, LIMIT, () -> {
-            String text = evaluate("document.querySelector(`" + selector + "`)?.innerText ?? ''")
-                    .asText();
+            String text = text(selector);
             if (!text.matches("(?s).*(" + pattern + ").*")) {
                 throw new IllegalStateException("it shows: " + text);
             }
@@ -88,7 +105,7 @@ final class Browser implements AutoCloseable {
     }
 
     JsonNode evaluate(String script) {
-        return call("Runtime.evaluate", Map.of("expression", script, "returnByValue", true))
+        return call("Runtime.evaluate", Map.of("expression", script, "returnByValue", true, "awaitPromise", true))
                 .at("/result/value");
     }
 

@@ -1,7 +1,17 @@
 package quire.system.operations;
 
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import quire.admin.Offsets;
+import quire.system.Await;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -75,17 +85,74 @@ class ConsoleTest {
         try (var browser = new Browser()) {
             browser.open("http://" + CLUSTER.node(2).httpAddress());
             browser.awaitText("#summary", "3 nodes");
-            browser.type("#search", "acme.");
-            browser.awaitText("#matches", "acme.orders.*acme.<b>billing");
-
-            browser.click("#matches a[href*=tenant]");
-            browser.awaitText("#details", "Tenant acme.*Topics\\s+1\\s+Partitions\\s+1");
-            browser.click("#matches a[href*=group]");
-            browser.awaitText("#details", "acme.orders\\s+0\\s+8\\s+50\\s+42");
+            browser.press("/", "/");
+browser.type("#search:focus", "acme.");
+            browser.awaitText(".matches", "acme.orders.*acme.<b>billing");
             browser.screenshot(Path.of("target/console-search.png"));
-            browser.click("#details a");
-            browser.awaitText("#details", "Topic acme.orders.*0\\s+50\\s+50");
+            browser.click(".matches a[href*=tenant]");
+            browser.click("main a[href*=topics]");
+            browser.awaitText("tbody", "^acme.orders\\s+1\\s+50\\s+[\\d.]+ k?B$");
+            browser.click("#nav a[href*=groups]");
+            browser.click("tbody a[href*=billing]");
+
+            browser.awaitText("tbody", "acme.orders\\s+nobody\\s+0\\s+8\\s+50\\s+42");
+            browser.click("tbody a");
+            browser.click(".tabs a[href*=partitions]");
+            browser.awaitText("#app", "acme.orders.*First offset.*\\s0\\s+50\\s");
             assertThat(browser.errors()).isEmpty();
+        }
+    }
+
+    @Test
+    void aLongListIsSortedPagedAndFilteredByLinksThatCanBeShared() throws Exception {
+        CLUSTER.admin().createTopics(IntStream.range(100, 220).mapToObj(n -> new NewTopic("many.t" + n, n == 217 ? 9 : 1, (short) 3)).toList()).all().get();
+        try (var browser = new Browser()) {
+            browser.open("http://" + CLUSTER.node(1).httpAddress() + "/#/topics?q=many.&page=2");
+            browser.awaitText("main", "many.t150.*many.t199.*51–100 of 120");
+            browser.click("a[rel=next]");
+            browser.awaitText("main", "many.t200.*101–120 of 120");
+            browser.click("th a[href*=partitions]");
+            browser.awaitText("tbody", "^many.t217\\s+9");
+            browser.screenshot(Path.of("target/console-topics.png"));
+            browser.type("#filter", "nonesuch");
+            browser.awaitText("main", "No name contains “nonesuch”");
+            assertThat(browser.evaluate("document.activeElement.id").asText()).isEqualTo("filter");
+            assertThat(browser.errors()).isEmpty();
+        }
+    }
+
+    /** Without authentication, so that only the browser's and the node's rules stand in the way. */
+    @Test
+    void anotherSitesPageCanNeitherReadMessagesNorResetAGroupNorFrameTheConsole() throws Exception {
+        var partition = new TopicPartition("bank.ledger", 0);
+        CLUSTER.createTopic(partition.topic(), 1);
+        CLUSTER.quireWithInput("secret\n", "produce", partition.topic()).checked();
+        CLUSTER.admin().alterConsumerGroupOffsets("bank.audit", Map.of(partition, new OffsetAndMetadata(0))).all().get();
+        var otherSite = HttpServer.create(new InetSocketAddress("127.0.0.1", CLUSTER.sparePort()), 0, "/",
+                HttpHandlers.of(200, Headers.of("Content-Type", "text/html"), "<h1>Elsewhere</h1><iframe name=sink></iframe><form method=post target=sink enctype=text/plain></form>"));
+        otherSite.start();
+        String node = "http://" + CLUSTER.node(1).httpAddress();
+        String seek = node + "/api/group/seek?name=bank.audit&to=end";
+        String order = "fetch('%s', {method: 'POST', mode: '%s', headers: {'Content-Type': 'application/json'}}).then(r => r.status, () => 0)";
+        try (var browser = new Browser()) {
+            browser.open("http://127.0.0.1:" + otherSite.getAddress().getPort());
+            browser.awaitText("h1", "Elsewhere");
+            browser.evaluate(order.formatted(seek, "cors"));
+            browser.evaluate(order.formatted(seek, "no-cors"));
+            String inFrame = "new Promise(done => { const frame = document.querySelector('iframe'); frame.onload = () => done(); %s })";
+            browser.evaluate(inFrame.formatted("Object.assign(document.forms[0], {action: '" + seek + "'}).submit()"));
+            browser.evaluate(inFrame.formatted("frame.src = '" + node + "'"));
+
+            assertThat(browser.evaluate("fetch('" + node + "/api/topic/messages?name=bank.ledger').then(r => r.text(), () => 'refused')").asText()).isEqualTo("refused");
+            Await.until("the frame is refused", Duration.ofSeconds(30), () -> browser.errors().toString().contains("frame-ancestors"));
+            assertThat(Offsets.committed(CLUSTER.admin(), "bank.audit")).containsEntry(partition, 0L);
+
+            browser.open(node);
+            browser.awaitText("h1", "Cluster");
+            browser.evaluate(order.formatted(seek, "cors"));
+            assertThat(Offsets.committed(CLUSTER.admin(), "bank.audit")).as("after the same order from the console").containsEntry(partition, 1L);
+        } finally {
+            otherSite.stop(0);
         }
     }
 }

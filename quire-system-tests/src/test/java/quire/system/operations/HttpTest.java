@@ -1,5 +1,7 @@
 package quire.system.operations;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -80,10 +82,20 @@ class HttpTest {
         Await.until("a tenant counts as busy", Duration.ofSeconds(60), () -> {
             CLUSTER.quireWithInput("x".repeat(10_000), "produce", "acme.wide").checked();
             scraped.set(allMetrics());
-            return String.valueOf(scraped.get()).contains("quire_tenant_");
+            return String.valueOf(scraped.get()).contains("quire_tenant_write");
         });
 
-        assertThat(names(String.valueOf(scraped.get()))).containsAll(names(queries));
+        assertThat(Stream.concat(names(String.valueOf(scraped.get())).stream(), TenantConsoleTest.METRICS.stream())).containsAll(names(queries));
+    }
+
+    @Test
+    void everyAlertIsListedWithARunbookThatHasSteps() throws IOException {
+        Path docs = Distribution.checkout().resolve("docs/runbooks");
+        for (String rule : Stream.of(Files.readString(DEPLOY.resolve("alerts.yml")).split("- alert: ")).skip(1).toList()) {
+            String page = rule.replaceFirst("(?s).*runbook: docs/runbooks/(\\S+).*", "$1");
+            assertThat(docs.resolve(page)).content().contains("\n1. ");
+            assertThat(docs.resolve("README.md")).content().containsPattern("`" + rule.substring(0, rule.indexOf('\n')) + "`.*" + page);
+        }
     }
 
     @Test

@@ -1,4 +1,4 @@
-package quire.cli.queue;
+package quire.admin;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -22,43 +22,20 @@ import org.apache.kafka.common.requests.DescribeShareGroupOffsetsRequest;
 import org.apache.kafka.common.requests.DescribeShareGroupOffsetsResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
-import quire.cli.support.CommandFailure;
 import quire.feature.queues.QueueStatus;
 import quire.kafka.QueueDetails;
 
 /** Asks for {@link QueueDetails} through Kafka's network client, since its admin client sends no tagged field of ours. */
-final class QueueDetailsClient implements AutoCloseable {
-    private static final int TIMEOUT_MILLIS = 10_000;
-    private static final int BACKOFF_MILLIS = 200;
+record QueueDetailsClient(NodeCalls calls) {
 
-    private final Metrics metrics = new Metrics();
-    private final NetworkClient client;
-
-    QueueDetailsClient(Map<String, Object> settings) {
-        client = ClientUtils.createNetworkClient(
-                new AdminClientConfig(settings),
-                List.of(),
-                "quire-cli",
-                metrics,
-                "queues",
-                new LogContext(),
-                new ApiVersions(),
-                Time.SYSTEM,
-                1,
-                TIMEOUT_MILLIS,
-                null,
-                new ManualMetadataUpdater(),
-                new DefaultHostResolver(),
-                null,
-                null);
-    }
+    
 
     Map<TopicPartition, QueueStatus> describe(Node coordinator, String group) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(NodeCalls.TIMEOUT_MILLIS);
         var answer = ask(coordinator, group);
         while (answer.errorCode() == Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
                 && System.nanoTime() - deadlineNanos < 0) {
-            Thread.sleep(BACKOFF_MILLIS);
+            Thread.sleep(NodeCalls.BACKOFF_MILLIS);
             answer = ask(coordinator, group);
         }
         Errors.forCode(answer.errorCode()).maybeThrow();
@@ -81,28 +58,8 @@ final class QueueDetailsClient implements AutoCloseable {
         QueueDetails.askIn(question);
         var request = new DescribeShareGroupOffsetsRequest.Builder(
                 new DescribeShareGroupOffsetsRequestData().setGroups(List.of(question)));
-        try {
-            if (!NetworkClientUtils.awaitReady(client, coordinator, Time.SYSTEM, TIMEOUT_MILLIS)) {
-                throw new IOException("it took too long to connect");
-            }
-            var reply = NetworkClientUtils.sendAndReceive(
-                    client,
-                    client.newClientRequest(coordinator.idString(), request, Time.SYSTEM.milliseconds(), true),
-                    Time.SYSTEM);
-            return ((DescribeShareGroupOffsetsResponse) reply.responseBody())
-                    .data()
-                    .groups()
-                    .getFirst();
-        } catch (IOException e) {
-            throw new CommandFailure(
-                    CommandFailure.UNREACHABLE,
-                    "node " + coordinator.id() + " didn't answer (" + e.getMessage() + "); `quire status` says why");
-        }
+        return ((DescribeShareGroupOffsetsResponse) calls.ask(coordinator, request)).data().groups().getFirst();
     }
 
-    @Override
-    public void close() {
-        client.close();
-        metrics.close();
-    }
+    
 }

@@ -1,6 +1,5 @@
-package quire.cli.group;
+package quire.admin;
 
-import static quire.cli.support.KafkaClients.await;
 
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import quire.http.ApiException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberDescription;
@@ -15,12 +15,10 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.jspecify.annotations.Nullable;
-import quire.cli.support.Offsets;
-import quire.cli.support.Table;
 import quire.kafka.api.query.MessageCount;
 
-/** What {@code quire group describe} shows. */
-record GroupDetails(
+/** A consumer group's members, offsets and lag. */
+public record GroupDetails(
         String group,
         String protocol,
         String state,
@@ -29,14 +27,14 @@ record GroupDetails(
         List<Member> members,
         List<Partition> partitions) {
 
-    record Member(String id, String client, String host) {}
+    public record Member(String id, String client, String host) {}
 
     /**
      * @param committed null if the group has committed nothing here
      * @param lag the messages that are still retained and not yet committed
      * @param member the id of the member that reads it now, if any
      */
-    record Partition(
+    public record Partition(
             String topic,
             int partition,
             @Nullable Long committed,
@@ -44,7 +42,7 @@ record GroupDetails(
             long lag,
             @Nullable String member) {}
 
-    static GroupDetails fetch(Admin admin, String group) throws InterruptedException {
+    public static GroupDetails fetch(Admin admin, String group) throws InterruptedException {
         ConsumerGroupDescription description = describe(admin, group);
         Map<TopicPartition, String> readers = new HashMap<>();
         for (MemberDescription member : description.members()) {
@@ -67,8 +65,8 @@ record GroupDetails(
                 .toList();
         return new GroupDetails(
                 group,
-                Table.word(description.type()),
-                Table.word(description.groupState()),
+                Answers.word(description.type()),
+                Answers.word(description.groupState()),
                 description.coordinator().id(),
                 partitions.stream().mapToLong(Partition::lag).sum(),
                 description.members().stream()
@@ -77,29 +75,23 @@ record GroupDetails(
                 partitions);
     }
 
-    private static ConsumerGroupDescription describe(Admin admin, String group) throws InterruptedException {
+    public static ApiException noSuchGroup(String group) {
+        return new ApiException(ApiException.NOT_FOUND,"there is no group " + group + "; `quire group list` shows those that exist");
+    }
+
+    public static ApiException stillActive(String group) {
+        return new ApiException(ApiException.CONFLICT,
+                "group " + group + " has members; stop them first (`quire group describe " + group + "` lists them)");
+    }
+
+private static ConsumerGroupDescription describe(Admin admin, String group) throws InterruptedException {
         try {
             return Objects.requireNonNull(
-                    await(admin.describeConsumerGroups(List.of(group)).all()).get(group));
+                    Answers.await(admin.describeConsumerGroups(List.of(group)).all()).get(group));
         } catch (GroupIdNotFoundException e) {
-            throw GroupCommand.noSuchGroup(group);
+            throw noSuchGroup(group);
         }
     }
 
-    String forPeople() {
-        var offsets = new Table("TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER");
-        for (Partition each : partitions) {
-            offsets.row(
-                    each.topic(),
-                    each.partition(),
-                    Objects.toString(each.committed(), ""),
-                    each.end(),
-                    each.lag(),
-                    Objects.toString(each.member(), ""));
-        }
-        var people = new Table("MEMBER", "CLIENT", "HOST");
-        members.forEach(member -> people.row(member.id(), member.client(), member.host()));
-        return "%s is %s, with a lag of %d. Protocol: %s. Coordinator: node %d.\n\n%s%s"
-                .formatted(group, state, lag, protocol, coordinator, offsets, members.isEmpty() ? "" : "\n\n" + people);
-    }
+    
 }

@@ -1,6 +1,9 @@
-package quire.cli.support;
+package quire.admin;
 
-import static quire.cli.support.KafkaClients.await;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import quire.input.InputException;
+
 
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,10 +33,10 @@ public final class Offsets {
     /** Lost metadata can leave a commit in a partition that is gone, whose offsets a client would ask for in vain. */
     public static Map<TopicPartition, OffsetAndMetadata> commits(Admin admin, String group)
             throws InterruptedException {
-        var commits = new HashMap<>(await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+        var commits = new HashMap<>(Answers.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
         Set<String> topics =
                 commits.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
-        Map<String, TopicDescription> found = await(admin.describeTopics(topics).allTopicNames());
+        Map<String, TopicDescription> found = Answers.await(admin.describeTopics(topics).allTopicNames());
         commits.keySet()
                 .removeIf(at -> !(found.get(at.topic()) instanceof TopicDescription topic)
                         || at.partition() >= topic.partitions().size());
@@ -46,6 +49,31 @@ public final class Offsets {
         return offsets;
     }
 
+    /** @param place start, end, a time, or an offset, which is kept within what each partition holds */
+    static Map<TopicPartition, Long> ofPlace(String place, Admin admin, Collection<TopicPartition> partitions) throws InterruptedException {
+        Map<TopicPartition, Long> starts = at(OffsetSpec.earliest(), admin, partitions);
+        Map<TopicPartition, Long> targets = at(OffsetSpec.latest(), admin, partitions);
+        if (place.equals("start")) {
+            return starts;
+        } else if (place.matches("\\d{1,18}")) {
+            targets.replaceAll((at, end) -> Math.clamp(Long.parseLong(place), starts.getOrDefault(at, 0L), end));
+        } else if (!place.equals("end")) {
+            // A partition with no message since then stays at its end.
+            at(OffsetSpec.forTimestamp(millisOf(place)), admin, partitions)
+                    .forEach((at, offset) -> targets.computeIfPresent(at, (_, end) -> offset < 0 ? end : offset));
+        }
+        return targets;
+    }
+
+    /** Kafka gives negative times other meanings. */
+    private static long millisOf(String place) {
+        try {
+            return Math.max(0, Instant.parse(place).toEpochMilli());
+        } catch (DateTimeParseException | ArithmeticException _) {
+            throw new InputException("the place must be start, end, an offset or a time like 2027-01-04T09:00:00Z, not '" + place + "'");
+        }
+    }
+
     public static Map<TopicPartition, Long> at(OffsetSpec place, Admin admin, Collection<TopicPartition> partitions)
             throws InterruptedException {
         return at(_ -> place, admin, partitions);
@@ -55,7 +83,7 @@ public final class Offsets {
             Function<TopicPartition, OffsetSpec> places, Admin admin, Collection<TopicPartition> partitions)
             throws InterruptedException {
         Map<TopicPartition, Long> offsets = new TreeMap<>(ORDER);
-        await(admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, places)))
+        Answers.await(admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, places)))
                         .all())
                 .forEach((partition, found) -> offsets.put(partition, found.offset()));
         return offsets;

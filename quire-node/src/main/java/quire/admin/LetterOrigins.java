@@ -1,4 +1,4 @@
-package quire.cli.queue;
+package quire.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,7 @@ import quire.kafka.api.queue.DeadLetterHeaders;
  */
 record LetterOrigins(String group, Set<TopicPartition> queues) {
     /** Empty unless it is one of the group's. */
-    Optional<ProducerRecord<byte[], byte[]>> restore(ConsumerRecord<byte[], byte[]> letter) {
+    Optional<ProducerRecord<byte[], byte[]>> restore(StoredMessage letter) {
         String namedGroup = header(letter, DeadLetterHeaders.GROUP);
         String namedTopic = header(letter, DeadLetterHeaders.TOPIC);
         String partition = header(letter, DeadLetterHeaders.PARTITION);
@@ -41,7 +41,7 @@ record LetterOrigins(String group, Set<TopicPartition> queues) {
         return group.equals(prefix + shortGroup) && topic.equals(prefix + shortTopic);
     }
 
-    private static String header(ConsumerRecord<?, ?> letter, String key) {
+    private static String header(StoredMessage letter, String key) {
         return letter.headers().lastHeader(key) instanceof Header header && header.value() != null
                 ? new String(header.value(), UTF_8)
                 : "";

@@ -1,0 +1,42 @@
+package quire.cli.queue;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quire.admin.QueueReport;
+import quire.cli.support.Table;
+
+/** What {@code quire queue list} and {@code describe} show. */
+final class QueueTables {
+    private static final List<String> COUNTS =
+            List.of("WAITING", "IN-FLIGHT", "DELAYED", "DYING", "DEAD", "DROPPED", "EXPIRED", "OLDEST");
+
+    private QueueTables() {}
+
+    static Table of(List<QueueReport> reports) {
+        Table table = tableWith("GROUP", "WORKERS");
+        reports.forEach(each -> table.row(cells(each.total(), each.group(), each.workers())));
+        return table;
+    }
+
+    static String describe(QueueReport report) {
+        Table table = tableWith("TOPIC", "PARTITION", "START");
+        report.partitions().forEach(each -> table.row(cells(each.counts(), each.topic(), each.partition(), each.startOffset())));
+        String problems = report.partitions().stream()
+                .filter(each -> !each.problem().isEmpty())
+                .map(each -> "\n%s-%d is held up: %s.".formatted(each.topic(), each.partition(), each.problem()))
+                .collect(Collectors.joining());
+        return "Group %s: %d workers, %d messages accepted.\n\n%s%s"
+                .formatted(report.group(), report.workers(), report.total().accepted(), table, problems);
+    }
+
+    private static Object[] cells(QueueReport.Counts counts, Object... first) {
+        return Stream.concat(Stream.of(first), Stream.of(counts.waiting(), counts.inFlight(), counts.delayed(), counts.dying(), counts.dead(),
+                        counts.dropped(), counts.expired(), counts.oldestSeconds() < 0 ? "" : counts.oldestSeconds() + "s"))
+                .toArray();
+    }
+
+    private static Table tableWith(String... first) {
+        return new Table(Stream.concat(Stream.of(first), COUNTS.stream()).toArray(String[]::new));
+    }
+}

@@ -1,0 +1,107 @@
+package quire.http.inventory;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.apache.kafka.common.acl.AclOperation;
+import org.jspecify.annotations.Nullable;
+import quire.admin.QueueReport;
+import quire.feature.queues.QueueStatus;
+import quire.groups.coordinator.GroupSummary;
+import quire.model.metadata.Catalog;
+import quire.model.metadata.Topic;
+
+import quire.http.Request;
+import quire.http.Response;
+import quire.http.ApiException;
+import quire.kafka.Caller;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+/** Joins nodes' shares, and leaves out what the caller may not describe. What two nodes report during a handover counts once. */
+final class InventoryJoin {
+    private final Catalog catalog;
+    private final Caller caller;
+    private final Set<Integer> journals = new HashSet<>();
+    private final Long2ObjectMap<InventoryShare.Span> spans = new Long2ObjectOpenHashMap<>();
+    private final Map<String, GroupSummary> groups = new HashMap<>();
+    private final Map<String, Map<Long, QueueStatus>> queuesByGroup = new HashMap<>();
+    private boolean lacksAPartition;
+
+    InventoryJoin(Catalog catalog, Caller caller, Collection<InventoryShare> shares) {
+        this.catalog = catalog;
+        this.caller = caller;
+        for (InventoryShare share : shares) {
+            journals.addAll(share.journals());
+            share.partitions().forEach(span -> spans.put(span.partitionId(), span));
+            share.groups().forEach(group -> groups.put(group.name(), group));
+            share.queues().forEach(queue -> queuesByGroup.computeIfAbsent(queue.getKey(), _ -> new HashMap<>()).put(queue.getValue().partitionId(), queue.getValue()));
+        }
+        groups.keySet().removeIf(name -> !caller.mayOnGroup(AclOperation.DESCRIBE, name));
+    }
+
+    Inventory inventory(@Nullable String tenant, int journalCount) {
+        List<Inventory.TopicRow> topics = InventoryShare.topicsOf(catalog, tenant).stream()
+                .filter(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic.name()))
+                .map(this::topicRow)
+                .toList();
+        return new Inventory(
+                topics,
+                groups.values().stream().filter(group -> !group.isQueue()).map(this::groupRow).toList(),
+                groups.values().stream().filter(GroupSummary::isQueue).map(this::queueRow).toList(),
+                journals.size() >= journalCount,
+journals.size() >= journalCount && !lacksAPartition);
+    }
+
+    private Inventory.TopicRow topicRow(Topic topic) {
+        long messages = 0;
+        long bytes = 0;
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            if (spans.get(topic.partitionId(index)) instanceof InventoryShare.Span span) {
+                messages += span.messagesFrom(0);
+                bytes += span.bytes();
+            } else {
+                lacksAPartition |= catalog.routeOf(topic, index).hasMoved();
+            }
+        }
+        return new Inventory.TopicRow(caller.namespace().toShort(topic.name()), topic.partitionCount(), messages, bytes);
+    }
+
+    private Inventory.GroupRow groupRow(GroupSummary group) {
+        SortedSet<String> topics = new TreeSet<>();
+        long lag = 0;
+        for (var committed : group.offsets().long2LongEntrySet()) {
+            if (visibleTopicOf(committed.getLongKey()) instanceof String topic) {
+                topics.add(topic);
+                lag += spans.get(committed.getLongKey()) instanceof InventoryShare.Span span ? span.messagesFrom(committed.getLongValue()) : 0;
+            }
+        }
+        return new Inventory.GroupRow(caller.namespace().toShort(group.name()), group.state(), group.protocol(), group.members(), lag, List.copyOf(topics));
+    }
+
+    private Inventory.QueueRow queueRow(GroupSummary group) {
+        SortedSet<String> topics = new TreeSet<>();
+        List<QueueStatus> visible = new ArrayList<>();
+        queuesByGroup.getOrDefault(group.name(), Map.of()).forEach((partitionId, queue) -> {
+            if (visibleTopicOf(partitionId) instanceof String topic) {
+                topics.add(topic);
+                visible.add(queue);
+            }
+        });
+        QueueReport.Counts counts = QueueReport.Counts.of(visible);
+        return new Inventory.QueueRow(caller.namespace().toShort(group.name()), group.members(), counts.waiting(), counts.inFlight(),
+                counts.delayed(), counts.dead(), List.copyOf(topics));
+    }
+
+    private @Nullable String visibleTopicOf(long partitionId) {
+        return catalog.topicOfPartition(partitionId) instanceof Topic topic && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name())
+                ? caller.namespace().toShort(topic.name())
+                : null;
+    }
+}

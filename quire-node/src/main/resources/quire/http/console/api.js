@@ -1,0 +1,62 @@
+// Asks the node that served this page. The session's token goes in a header, which no other site can make a browser send.
+
+const TOKEN = 'quire-session';
+const TIMEOUT_MILLIS = 60_000;
+const TOO_MANY_REQUESTS = 429;
+const UNAUTHORIZED = 401;
+
+async function ask(method, path, parameters, authorization, timeoutMillis = TIMEOUT_MILLIS) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
+  const response = await fetch(`api/${path}?${query}`, {
+    method,
+    credentials: 'omit',
+    headers: { 'Content-Type': 'application/json', ...authorization && { Authorization: authorization } },
+    signal: AbortSignal.timeout(timeoutMillis),
+  }).catch(() => {
+    throw new Error("This node doesn't answer. Every other node serves the console too.");
+  });
+  if (!response.ok) {
+    throw Object.assign(new Error((await response.text()).trim()), { status: response.status });
+  }
+  return response.json();
+}
+
+async function inSession(method, path, parameters, timeoutMillis) {
+  const token = localStorage.getItem(TOKEN);
+  try {
+    return await ask(method, path, parameters, token && `Bearer ${token}`, timeoutMillis);
+  } catch (failure) {
+    if (token && needsLogin(failure)) {
+      forgetSession();
+    }
+    throw failure;
+  }
+}
+
+function forgetSession() {
+  localStorage.removeItem(TOKEN);
+  location.reload();
+}
+
+export const needsLogin = failure => failure.status === UNAUTHORIZED;
+
+export async function api(path, parameters = {}, timeoutMillis) {
+  try {
+    return await inSession('GET', path, parameters, timeoutMillis);
+  } catch (failure) {
+    if (failure.status !== TOO_MANY_REQUESTS) {
+      throw failure;
+    }
+    await new Promise(resume => setTimeout(resume, 1000));
+    return inSession('GET', path, parameters, timeoutMillis);
+  }
+}
+
+export const order = (path, parameters) => inSession('POST', path, parameters);
+
+export async function logIn(name, password) {
+  const pair = btoa(String.fromCharCode(...new TextEncoder().encode(`${name}:${password}`)));
+  localStorage.setItem(TOKEN, (await ask('POST', 'session', {}, `Basic ${pair}`)).token);
+}
+
+export const logOut = () => order('session/end', {}).finally(forgetSession);

@@ -1,0 +1,86 @@
+// Browsing a topic's messages. It commits nothing.
+import { api } from './api.js';
+import { badge, box, code, count, counted, element, empty, faint, labelled, moment, notice, size } from './page.js';
+import { panel, reloadPanels } from './panel.js';
+import { addressOf, here, link } from './place.js';
+import { positionControls } from './position.js';
+import { numeric, table } from './table.js';
+
+const PREVIEW_CHARS = 200;
+const DEEPEST_INDENT = 20;
+const PAGE_SIZE = 50;
+const PLACES = { end: 'Newest', start: 'Oldest', time: 'From a time', offset: 'From an offset' };
+
+/** Characters that would be invisible, or would reorder the text, are spelt out. */
+const visible = text => text.replace(/(?![\n\t])[\p{Cc}\p{Bidi_Control}]/gu, char => `\\u${char.charCodeAt(0).toString(16).padStart(4, '0')}`);
+
+/** It only adds spaces, since writing parsed JSON again would round large numbers. */
+function indented(text) {
+  try {
+    JSON.parse(text);
+  } catch {
+    return text;
+  }
+  let depth = 0;
+  const newLine = () => `\n${'  '.repeat(Math.min(depth, DEEPEST_INDENT))}`;
+  return text.match(/"(?:\\.|[^"\\])*"|\[\]|\{\}|[^\s]/gs).map(token => {
+    switch (token) {
+      case '{': case '[': depth++; return token + newLine();
+      case '}': case ']': depth--; return newLine() + token;
+      case ',': return token + newLine();
+      default: return token === ':' ? ': ' : token;
+    }
+  }).join('');
+}
+
+const preview = excerpt => excerpt ? [excerpt.binary && badge('hex'), code(visible(excerpt.text.slice(0, PREVIEW_CHARS)))] : faint('null');
+
+function details(name, { partition, offset, key, value, headers, headerCount }) {
+  const whole = excerpt => excerpt ? code(visible(excerpt.text) + (excerpt.cut ? '…' : '')) : faint('null');
+  const pairs = [...key ? [{ key: 'Key', value: key }] : [], ...headers];
+  return element('details', {},
+    element('summary', {}, preview(value)),
+    value && element('pre', {}, visible(indented(value.text))),
+    element('dl', {}, pairs.map(pair => [element('dt', {}, visible(pair.key)), element('dd', {}, whole(pair.value))])),
+    box('line',
+      link('Link to this message', { view: 'topic', name, partition, from: offset }),
+      value?.cut && faint('Only the start of the value is shown.'),
+      headerCount > headers.length && faint(`${count(headerCount - headers.length)} more headers aren't shown.`)));
+}
+
+function results(name, { messages, examined, finished }) {
+  const { q, partition, from = 'end' } = here();
+  const columns = [
+    { title: 'Time', cell: message => moment(message.timestamp) },
+    numeric('Partition', 'partition'),
+    numeric('Offset', 'offset', String),
+    { title: 'Key', cell: message => preview(message.key) },
+    { title: 'Value', cell: message => details(name, message) },
+    numeric('Size', 'value', value => size(value?.bytes ?? 0)),
+  ];
+  const goesOn = partition && from !== 'end' && messages.length === PAGE_SIZE;
+  return [
+    !finished && notice('Time ran out before the search had finished. Choose a partition, or a later place.'),
+    messages.length ? box('messages', table(columns, messages)) : empty('No messages', q ? `None contains “${q}”.` : 'There are none at this place.'),
+    box('line pager', examined > 0 && faint(`${count(messages.length)} shown of ${counted(examined, 'message')} read`),
+      goesOn && link('Next', { ...here(), from: messages.reduce((last, message) => Math.max(last, message.offset), 0) + 1 }, { className: 'button' })),
+  ];
+}
+
+export function showMessages(name) {
+  const { q = '', partition = '', from = 'end' } = here();
+  const position = positionControls('Show', PLACES, from);
+  const inPartition = element('input', { name: 'partition', type: 'number', min: 0, placeholder: 'All', value: partition });
+  const text = element('input', { name: 'q', type: 'search', maxLength: 200, placeholder: 'Text in the key or value', value: q });
+  const form = element('form', { className: 'line' },
+    position.fields, labelled('Partition', inPartition), labelled('Containing', text), element('button', { className: 'primary' }, 'Fetch'));
+  form.addEventListener('submit', event => {
+    event.preventDefault();
+    const address = addressOf({ view: 'topic', name, from: position.value(), partition: inPartition.value, q: text.value });
+    if (address === location.hash) {
+      reloadPanels();
+    }
+    location.assign(address);
+  });
+  return [form, panel(() => api('topic/messages', { name, from, partition, q }), found => results(name, found), { live: false })];
+}

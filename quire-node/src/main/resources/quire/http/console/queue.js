@@ -1,0 +1,50 @@
+// One share group's queues, and redriving its dead letters.
+import { api, order } from './api.js';
+import { askToChange } from './dialog.js';
+import { badge, box, button, count, counted, duration, element, empty, faint, figures, labelled, notice } from './page.js';
+import { panel } from './panel.js';
+import { here, linkTo } from './place.js';
+import { numeric, pagedTable } from './table.js';
+
+const age = seconds => seconds < 0 ? '–' : duration(seconds);
+
+const COLUMNS = [
+  { title: 'Topic', cell: row => box('line', linkTo('topic', row.topic), row.problem && badge(`held up: ${row.problem}`, 'bad')) },
+  numeric('Partition', 'partition'), numeric('Waiting', 'waiting'), numeric('In flight', 'inFlight'), numeric('Delayed', 'delayed'),
+  numeric('Dying', 'dying'), numeric('Dead', 'dead'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
+  numeric('Oldest', 'oldestSeconds', age),
+];
+
+function askToRedrive({ name, deadLetterTopic }) {
+  const most = element('input', { name: 'count', type: 'number', min: 1, placeholder: 'All' });
+  askToChange({
+    title: `Redrive the dead letters of ${name}`,
+    explanation: `Those in ${deadLetterTopic} that haven't been redriven go back to their partitions. Every group that reads those gets them again.`,
+    fields: labelled('At most', most),
+    verb: 'Redrive',
+    async act(isDryRun) {
+      const { redriven, notTheGroups, finished } = await order('queue/redrive', { name, count: most.value, 'dry-run': isDryRun });
+      return notice([
+        `${isDryRun ? 'This would redrive' : 'Redrove'} ${counted(redriven, 'message')}.`,
+        notTheGroups > 0 && ` Passed over, as not from this group's queues: ${count(notTheGroups)}.`,
+        !finished && ' More are left for another go.',
+      ], isDryRun ? '' : 'good');
+    },
+  });
+}
+
+function describe(queue, mayChange) {
+  const { total, list, deadLetterTopic } = queue;
+  return [
+    figures({ Waiting: count(total.waiting), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
+      'Dead so far': count(total.dead), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
+    deadLetterTopic === '' && faint('It has no dead-letter topic, so messages that fail too often are dropped.'),
+    deadLetterTopic && box('line', mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' }),
+      faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),
+    list.total
+      ? pagedTable(COLUMNS, { ...list, rows: list.rows.map(row => ({ ...row, ...row.counts })) })
+      : empty('No partitions', 'Its workers have not subscribed to a topic yet.'),
+  ];
+}
+
+export const showQueue = ({ name }, user) => panel(() => api('queue', { name, page: here().page }), queue => describe(queue, !user.isReadOnly));
