@@ -37,7 +37,7 @@ def produce_request(partition):
 
 def journals_of_topic(cluster, name=TOPIC.decode(), partitions=PARTITIONS):
     """Creates the topic if need be, and returns each partition's journal."""
-    path = "/api/topic?name=" + name
+    path = "/api/topic/pieces?name=" + name
     if not cluster.ask(1, path):
         subprocess.run([cluster.options.quire, "topic", "create", name, "--partitions", str(partitions),
                         "--bootstrap", cluster.bootstrap], check=True, stdout=subprocess.DEVNULL)

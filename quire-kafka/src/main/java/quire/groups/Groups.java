@@ -1,8 +1,5 @@
 package quire.groups;
 
-import quire.groups.coordinator.GroupSummary;
-import quire.kafka.Caller;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +20,10 @@ import quire.groups.api.ShareOffsetApis;
 import quire.groups.api.TransactionAdminApis;
 import quire.groups.api.TransactionalOffsetApis;
 import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.GroupSummary;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
+import quire.kafka.Caller;
 import quire.kafka.FrontDoor;
 import quire.kafka.ThreadProgress;
 import quire.kafka.api.transaction.TransactionApis;

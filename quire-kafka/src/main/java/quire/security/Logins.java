@@ -1,12 +1,11 @@
 package quire.security;
 
-import quire.kafka.Caller;
-
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
 import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
@@ -88,8 +87,7 @@ public final class Logins {
     }
 
     /** Null if the login has gone since its password was checked. */
-    public @Nullable
-    Caller callerFor(Login login, InetAddress from) {
+    public @Nullable Caller callerFor(Login login, InetAddress from) {
         if (login.tenant().equals(Tenant.OPERATOR)) {
             return Caller.operator(login, () -> isCurrent(login));
         }
@@ -97,7 +95,7 @@ public final class Logins {
         return tenant != null && tenant.logins().contains(login) ? Caller.tenant(login, from, tenant, tenants) : null;
     }
 
-/** False once it has been revoked or given a new password, while its tenant is suspended, and while we can't tell. */
+    /** False once it has been revoked or given a new password, while its tenant is suspended, and while we can't tell. */
     public boolean isCurrent(Login login) {
         return knowsOf(login.name()) && login.equals(find(login.name())) && !tenants.isSuspended(login.tenant());
     }

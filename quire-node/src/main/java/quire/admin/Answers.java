@@ -5,9 +5,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-
 import quire.http.ApiException;
-import org.apache.kafka.common.errors.TimeoutException;
+
 /** Waits for what Kafka's clients answer, and words their failures. */
 public final class Answers {
     private Answers() {}
@@ -31,7 +30,8 @@ public final class Answers {
     }
 
     public static ApiException noSuchTopic(String topic) {
-        return new ApiException(ApiException.NOT_FOUND,
+        return new ApiException(
+                ApiException.NOT_FOUND,
                 "there is no topic " + topic + "; see `quire topic list`, or `quire topic create " + topic + "`");
     }
 

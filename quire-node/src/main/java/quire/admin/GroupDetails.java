@@ -1,13 +1,11 @@
 package quire.admin;
 
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import quire.http.ApiException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberDescription;
@@ -15,6 +13,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.jspecify.annotations.Nullable;
+import quire.http.ApiException;
 import quire.kafka.api.query.MessageCount;
 
 /** A consumer group's members, offsets and lag. */
@@ -76,22 +75,23 @@ public record GroupDetails(
     }
 
     public static ApiException noSuchGroup(String group) {
-        return new ApiException(ApiException.NOT_FOUND,"there is no group " + group + "; `quire group list` shows those that exist");
+        return new ApiException(
+                ApiException.NOT_FOUND, "there is no group " + group + "; `quire group list` shows those that exist");
     }
 
     public static ApiException stillActive(String group) {
-        return new ApiException(ApiException.CONFLICT,
+        return new ApiException(
+                ApiException.CONFLICT,
                 "group " + group + " has members; stop them first (`quire group describe " + group + "` lists them)");
     }
 
-private static ConsumerGroupDescription describe(Admin admin, String group) throws InterruptedException {
+    private static ConsumerGroupDescription describe(Admin admin, String group) throws InterruptedException {
         try {
             return Objects.requireNonNull(
-                    Answers.await(admin.describeConsumerGroups(List.of(group)).all()).get(group));
+                    Answers.await(admin.describeConsumerGroups(List.of(group)).all())
+                            .get(group));
         } catch (GroupIdNotFoundException e) {
             throw noSuchGroup(group);
         }
     }
-
-    
 }

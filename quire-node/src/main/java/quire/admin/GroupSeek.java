@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
-
 import quire.http.ApiException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
 /**
  * Moves the committed offsets of a group that has no members.
  *
@@ -22,15 +22,22 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param onlyPartitions none for all
  * @param backOnly skips nothing: it leaves a partition that is behind the place, and begins one with no commit at its start
  */
-public record GroupSeek(String group, String place, List<String> topics, List<Integer> onlyPartitions, boolean backOnly, boolean dryRun) {
-    public record Move(String topic, int partition, @Nullable Long from, long to) {}
+public record GroupSeek(
+        String group,
+        String place,
+        List<String> topics,
+        List<Integer> onlyPartitions,
+        boolean backOnly,
+        boolean dryRun) {
+    public record Move(
+            String topic, int partition, @Nullable Long from, long to) {}
 
     public List<Move> run(Admin admin) throws InterruptedException {
         Map<TopicPartition, OffsetAndMetadata> commits = Offsets.commits(admin, group);
         Map<TopicPartition, Long> committed = Offsets.of(commits);
         var moves = new ArrayList<Move>();
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
-        
+
         Set<TopicPartition> partitions = partitions(admin, committed.keySet());
         Map<TopicPartition, Long> targets = Offsets.ofPlace(place, admin, partitions);
         if (backOnly) {
@@ -46,7 +53,6 @@ public record GroupSeek(String group, String place, List<String> topics, List<In
             } else if (offset < commit.offset()) {
                 offsets.put(at, new OffsetAndMetadata(offset, commit.leaderEpoch(), ""));
             }
-            
         });
         if (!dryRun && offsets.isEmpty()) {
             requireNoMembers(admin);
@@ -71,17 +77,19 @@ public record GroupSeek(String group, String place, List<String> topics, List<In
     private Set<TopicPartition> partitions(Admin admin, Set<TopicPartition> committed) throws InterruptedException {
         Set<TopicPartition> partitions = new HashSet<>(topics.isEmpty() ? committed : Set.of());
         for (String topic : topics) {
-            TopicDetails.describe(admin, topic).partitions().forEach(each -> partitions.add(new TopicPartition(topic, each.partition())));
+            TopicDetails.describe(admin, topic)
+                    .partitions()
+                    .forEach(each -> partitions.add(new TopicPartition(topic, each.partition())));
         }
         if (partitions.isEmpty()) {
-            throw new ApiException(ApiException.CONFLICT,"group " + group + " has committed nothing; name what it reads with --topic");
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "group " + group + " has committed nothing; name what it reads with --topic");
         }
         partitions.removeIf(each -> !onlyPartitions.isEmpty() && !onlyPartitions.contains(each.partition()));
         if (partitions.isEmpty()) {
-            throw new ApiException(ApiException.CONFLICT,"none of the topics has a partition in " + onlyPartitions);
+            throw new ApiException(ApiException.CONFLICT, "none of the topics has a partition in " + onlyPartitions);
         }
         return partitions;
     }
-
-    
 }

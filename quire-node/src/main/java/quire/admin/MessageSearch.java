@@ -1,6 +1,9 @@
 package quire.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,11 +18,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import quire.http.ApiException;
 
-import java.nio.CharBuffer;
 /** Finds a topic's latest messages, or its first ones from some place on. It commits nothing. */
 public final class MessageSearch {
     private static final int SHOWN = 50;
@@ -42,21 +42,42 @@ public final class MessageSearch {
             }
             int shown = Math.min(bytes.length, most);
             CharBuffer text = CharBuffer.allocate(shown);
-            boolean isBinary = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, 0, shown), text, shown == bytes.length).isError();
-            return new Excerpt(isBinary ? HexFormat.ofDelimiter(" ").formatHex(bytes, 0, shown) : text.flip().toString(),
-                    isBinary, bytes.length, shown < bytes.length);
+            boolean isBinary = UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(bytes, 0, shown), text, shown == bytes.length)
+                    .isError();
+            return new Excerpt(
+                    isBinary
+                            ? HexFormat.ofDelimiter(" ").formatHex(bytes, 0, shown)
+                            : text.flip().toString(),
+                    isBinary,
+                    bytes.length,
+                    shown < bytes.length);
         }
     }
 
     public record ShownHeader(String key, @Nullable Excerpt value) {}
 
-    public record Shown(int partition, long offset, long timestamp, @Nullable Excerpt key, @Nullable Excerpt value, List<ShownHeader> headers, int headerCount) {
+    public record Shown(
+            int partition,
+            long offset,
+            long timestamp,
+            @Nullable Excerpt key,
+            @Nullable Excerpt value,
+            List<ShownHeader> headers,
+            int headerCount) {
         static Shown of(StoredMessage message) {
             Header[] all = message.headers().toArray();
-            return new Shown(message.partition(), message.offset(), message.timestamp(), Excerpt.of(message.key(), SHOWN_HEADER_BYTES),
+            return new Shown(
+                    message.partition(),
+                    message.offset(),
+                    message.timestamp(),
+                    Excerpt.of(message.key(), SHOWN_HEADER_BYTES),
                     Excerpt.of(message.value(), SHOWN_BYTES),
-                    Stream.of(all).limit(SHOWN_HEADERS)
-                            .map(each -> new ShownHeader(each.key().substring(0, Math.min(each.key().length(), SHOWN_HEADER_BYTES)), Excerpt.of(each.value(), SHOWN_HEADER_BYTES)))
+                    Stream.of(all)
+                            .limit(SHOWN_HEADERS)
+                            .map(each -> new ShownHeader(
+                                    each.key().substring(0, Math.min(each.key().length(), SHOWN_HEADER_BYTES)),
+                                    Excerpt.of(each.value(), SHOWN_HEADER_BYTES)))
                             .toList(),
                     all.length);
         }
@@ -81,18 +102,22 @@ public final class MessageSearch {
         this.wantsLatest = place.equals("end");
         this.text = text;
         this.limits = limits;
-        Comparator<Shown> byTime = Comparator.comparingLong(Shown::timestamp).thenComparingInt(Shown::partition).thenComparingLong(Shown::offset);
+        Comparator<Shown> byTime = Comparator.comparingLong(Shown::timestamp)
+                .thenComparingInt(Shown::partition)
+                .thenComparingLong(Shown::offset);
         this.best = new TreeSet<>(wantsLatest ? byTime.reversed() : byTime);
     }
 
     /** @param onlyPartitions none for all */
-    public Result run(Admin admin, ClientFactory clients, String topic, List<Integer> onlyPartitions) throws InterruptedException {
+    public Result run(Admin admin, ClientFactory clients, String topic, List<Integer> onlyPartitions)
+            throws InterruptedException {
         try (var reader = new TopicReader(admin, clients, topic, limits)) {
             List<TopicPartition> partitions = reader.partitions().stream()
                     .filter(each -> onlyPartitions.isEmpty() || onlyPartitions.contains(each.partition()))
                     .toList();
             if (partitions.isEmpty()) {
-                throw new ApiException(ApiException.NOT_FOUND, topic + " has no partition " + onlyPartitions.getFirst());
+                throw new ApiException(
+                        ApiException.NOT_FOUND, topic + " has no partition " + onlyPartitions.getFirst());
             }
             Map<TopicPartition, Long> starts = Offsets.ofPlace(wantsLatest ? "start" : place, admin, partitions);
             Map<TopicPartition, Long> ends = Offsets.at(OffsetSpec.latest(), admin, partitions);
@@ -100,7 +125,11 @@ public final class MessageSearch {
             int back = text.isEmpty() ? SHOWN : Math.max(SHOWN, SEARCHED_BACK / Math.max(1, starts.size()));
             for (var start : starts.entrySet()) {
                 long end = ends.getOrDefault(start.getKey(), 0L);
-                search(reader, start.getKey(), wantsLatest ? Math.max(start.getValue(), end - back) : start.getValue(), end);
+                search(
+                        reader,
+                        start.getKey(),
+                        wantsLatest ? Math.max(start.getValue(), end - back) : start.getValue(),
+                        end);
             }
             return new Result(List.copyOf(best), examined, !limits.isOverdue());
         }

@@ -10,14 +10,14 @@ import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.utils.internals.LogContext;
-
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
 /** Sends single requests through Kafka's network client, where its other clients can't. */
 final class NodeCalls implements AutoCloseable {
     static final int TIMEOUT_MILLIS = 10_000;
@@ -51,7 +51,9 @@ final class NodeCalls implements AutoCloseable {
                 throw new IOException("it took too long to connect");
             }
             return NetworkClientUtils.sendAndReceive(
-                            client, client.newClientRequest(node.idString(), request, Time.SYSTEM.milliseconds(), true), Time.SYSTEM)
+                            client,
+                            client.newClientRequest(node.idString(), request, Time.SYSTEM.milliseconds(), true),
+                            Time.SYSTEM)
                     .responseBody();
         } catch (IOException e) {
             throw new TimeoutException("node " + node.id() + ": " + e.getMessage(), e);

@@ -2,9 +2,6 @@ package quire.admin;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import quire.input.InputException;
-
-
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +15,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import quire.input.InputException;
 
 /** Offsets of partitions from many topics, in the order that people read them. */
 public final class Offsets {
@@ -33,10 +31,12 @@ public final class Offsets {
     /** Lost metadata can leave a commit in a partition that is gone, whose offsets a client would ask for in vain. */
     public static Map<TopicPartition, OffsetAndMetadata> commits(Admin admin, String group)
             throws InterruptedException {
-        var commits = new HashMap<>(Answers.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+        var commits = new HashMap<>(
+                Answers.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
         Set<String> topics =
                 commits.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
-        Map<String, TopicDescription> found = Answers.await(admin.describeTopics(topics).allTopicNames());
+        Map<String, TopicDescription> found =
+                Answers.await(admin.describeTopics(topics).allTopicNames());
         commits.keySet()
                 .removeIf(at -> !(found.get(at.topic()) instanceof TopicDescription topic)
                         || at.partition() >= topic.partitions().size());
@@ -50,7 +50,8 @@ public final class Offsets {
     }
 
     /** @param place start, end, a time, or an offset, which is kept within what each partition holds */
-    static Map<TopicPartition, Long> ofPlace(String place, Admin admin, Collection<TopicPartition> partitions) throws InterruptedException {
+    static Map<TopicPartition, Long> ofPlace(String place, Admin admin, Collection<TopicPartition> partitions)
+            throws InterruptedException {
         Map<TopicPartition, Long> starts = at(OffsetSpec.earliest(), admin, partitions);
         Map<TopicPartition, Long> targets = at(OffsetSpec.latest(), admin, partitions);
         if (place.equals("start")) {
@@ -70,7 +71,8 @@ public final class Offsets {
         try {
             return Math.max(0, Instant.parse(place).toEpochMilli());
         } catch (DateTimeParseException | ArithmeticException _) {
-            throw new InputException("the place must be start, end, an offset or a time like 2027-01-04T09:00:00Z, not '" + place + "'");
+            throw new InputException(
+                    "the place must be start, end, an offset or a time like 2027-01-04T09:00:00Z, not '" + place + "'");
         }
     }
 

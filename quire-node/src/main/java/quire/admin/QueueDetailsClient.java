@@ -1,34 +1,21 @@
 package quire.admin;
 
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.DefaultHostResolver;
-import org.apache.kafka.clients.ManualMetadataUpdater;
-import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeShareGroupOffsetsRequest;
 import org.apache.kafka.common.requests.DescribeShareGroupOffsetsResponse;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.internals.LogContext;
 import quire.feature.queues.QueueStatus;
 import quire.kafka.QueueDetails;
 
 /** Asks for {@link QueueDetails} through Kafka's network client, since its admin client sends no tagged field of ours. */
 record QueueDetailsClient(NodeCalls calls) {
-
-    
 
     Map<TopicPartition, QueueStatus> describe(Node coordinator, String group) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(NodeCalls.TIMEOUT_MILLIS);
@@ -58,8 +45,9 @@ record QueueDetailsClient(NodeCalls calls) {
         QueueDetails.askIn(question);
         var request = new DescribeShareGroupOffsetsRequest.Builder(
                 new DescribeShareGroupOffsetsRequestData().setGroups(List.of(question)));
-        return ((DescribeShareGroupOffsetsResponse) calls.ask(coordinator, request)).data().groups().getFirst();
+        return ((DescribeShareGroupOffsetsResponse) calls.ask(coordinator, request))
+                .data()
+                .groups()
+                .getFirst();
     }
-
-    
 }

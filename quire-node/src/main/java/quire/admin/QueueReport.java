@@ -5,19 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import quire.http.ApiException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ShareGroupDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.state.Totals;
+import quire.http.ApiException;
 
 /** One share group's queues. */
-public record QueueReport(String group, int workers, QueueReport.Counts total, List<QueueReport.OfPartition> partitions) {
-    
+public record QueueReport(
+        String group, int workers, QueueReport.Counts total, List<QueueReport.OfPartition> partitions) {
 
     /** @param oldestSeconds the age of the oldest unfinished message, by its timestamp; -1 if there is none */
     public record Counts(
@@ -50,8 +48,6 @@ public record QueueReport(String group, int workers, QueueReport.Counts total, L
                     totals.expired(),
                     oldestSeconds);
         }
-
-        
     }
 
     public record OfPartition(String topic, int partition, long startOffset, Counts counts, String problem) {}
@@ -59,20 +55,22 @@ public record QueueReport(String group, int workers, QueueReport.Counts total, L
     public static QueueReport fetch(Admin admin, ClientFactory clients, String group) throws InterruptedException {
         return fetch(admin, clients, List.of(group)).stream()
                 .findFirst()
-                .orElseThrow(() -> new ApiException(ApiException.NOT_FOUND,
+                .orElseThrow(() -> new ApiException(
+                        ApiException.NOT_FOUND,
                         "there is no share group " + group + "; `quire queue list` shows those that exist"));
     }
 
     /** It leaves out those that don't exist. */
-    public static List<QueueReport> fetch(Admin admin, ClientFactory clients, List<String> groups) throws InterruptedException {
+    public static List<QueueReport> fetch(Admin admin, ClientFactory clients, List<String> groups)
+            throws InterruptedException {
         var descriptions = admin.describeShareGroups(groups).describedGroups();
         List<QueueReport> reports = new ArrayList<>();
         try (var calls = new NodeCalls(clients.adminSettings())) {
             for (String group : groups) {
                 try {
-                    ShareGroupDescription description =
-                            Answers.await(Objects.requireNonNull(descriptions.get(group)));
-                    reports.add(of(description, new QueueDetailsClient(calls).describe(description.coordinator(), group)));
+                    ShareGroupDescription description = Answers.await(Objects.requireNonNull(descriptions.get(group)));
+                    reports.add(
+                            of(description, new QueueDetailsClient(calls).describe(description.coordinator(), group)));
                 } catch (GroupIdNotFoundException _) {
                     // It has been deleted since it was listed.
                 }
@@ -88,6 +86,4 @@ public record QueueReport(String group, int workers, QueueReport.Counts total, L
         return new QueueReport(
                 group.groupId(), group.members().size(), Counts.of(List.copyOf(queues.values())), partitions);
     }
-
-    
 }

@@ -10,7 +10,6 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
-
 import quire.http.ApiException;
 
 /**
@@ -41,14 +40,20 @@ public record ReadLimits(BooleanSupplier isOverdueNow, boolean sparesMemory) {
         }
         ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
         batch.writeTo(bytes);
-        try (InputStream in = Compression.of(batch.compressionType()).build()
-                .wrapForInput(bytes.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD), batch.magic(), BufferSupplier.NO_CACHING)) {
+        try (InputStream in = Compression.of(batch.compressionType())
+                .build()
+                .wrapForInput(
+                        bytes.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD),
+                        batch.magic(),
+                        BufferSupplier.NO_CACHING)) {
             long inflatedBytes = 0;
             for (int left = batch.countOrNull(); left > 0; left--) {
                 inflatedBytes += ByteUtils.readVarint(in);
                 if (inflatedBytes > MOST_INFLATED_BYTES || skipRecord(in) > MOST_HEADERS) {
-                    throw new ApiException(ApiException.CONFLICT,
-                            "the batch at offsets %d to %d is too large to open here; use the command line".formatted(batch.baseOffset(), batch.lastOffset()));
+                    throw new ApiException(
+                            ApiException.CONFLICT,
+                            "the batch at offsets %d to %d is too large to open here; use the command line"
+                                    .formatted(batch.baseOffset(), batch.lastOffset()));
                 }
             }
         } catch (IOException e) {

@@ -9,20 +9,20 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.http.ApiException;
 import quire.model.entry.BatchBytes;
 
-import quire.http.ApiException;
-
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.Producer;
 /** Writes a share group's dead letters to the partitions that they came from. The consumer group GROUP-redrive remembers which it has. */
 public final class Redrive {
     /** @param finished whether no dead letter is left that was there when it began */
-    public record Result(String group, String deadLetterTopic, long redriven, long notTheGroups, boolean dryRun, boolean finished) {}
+    public record Result(
+            String group, String deadLetterTopic, long redriven, long notTheGroups, boolean dryRun, boolean finished) {}
 
     private final String group;
     private final long most;
@@ -41,27 +41,35 @@ public final class Redrive {
     /** Empty if it has none. */
     public static String deadLetterTopic(Admin admin, String group) throws InterruptedException {
         var resource = new ConfigResource(ConfigResource.Type.GROUP, group);
-        return Objects.requireNonNull(Answers.await(admin.describeConfigs(List.of(resource)).all()).get(resource))
+        return Objects.requireNonNull(
+                        Answers.await(admin.describeConfigs(List.of(resource)).all())
+                                .get(resource))
                 .get(QueueSettings.DEAD_LETTER_TOPIC)
                 .value();
     }
 
     /** It stops at the present ends, or messages that die again would go round for ever. */
     public Result run(Admin admin, ClientFactory clients) throws InterruptedException {
-        var origins = new LetterOrigins(group, QueueReport.fetch(admin, clients, group).partitions().stream()
-                .map(each -> new TopicPartition(each.topic(), each.partition()))
-                .collect(Collectors.toSet()));
+        var origins = new LetterOrigins(
+                group,
+                QueueReport.fetch(admin, clients, group).partitions().stream()
+                        .map(each -> new TopicPartition(each.topic(), each.partition()))
+                        .collect(Collectors.toSet()));
         String topic = deadLetterTopic(admin, group);
         if (topic.isEmpty()) {
-            throw new ApiException(ApiException.CONFLICT,
-                    "group " + group + " has no dead-letter topic; its setting " + QueueSettings.DEAD_LETTER_TOPIC + " names one");
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "group " + group + " has no dead-letter topic; its setting " + QueueSettings.DEAD_LETTER_TOPIC
+                            + " names one");
         }
         boolean isFinished = true;
         try (var letters = new TopicReader(admin, clients, topic, limits);
-                Producer<byte[], byte[]> producer = clients.producer(Map.of("max.request.size", BatchBytes.MAX_BYTES))) {
+                Producer<byte[], byte[]> producer =
+                        clients.producer(Map.of("max.request.size", BatchBytes.MAX_BYTES))) {
             Map<TopicPartition, Long> done = Offsets.committed(admin, group + "-redrive");
             Map<TopicPartition, Long> starts = Offsets.at(OffsetSpec.earliest(), admin, letters.partitions());
-            for (var end : Offsets.at(OffsetSpec.latest(), admin, letters.partitions()).entrySet()) {
+            for (var end :
+                    Offsets.at(OffsetSpec.latest(), admin, letters.partitions()).entrySet()) {
                 TopicPartition partition = end.getKey();
                 long offset = Math.max(starts.getOrDefault(partition, 0L), done.getOrDefault(partition, 0L));
                 if (offset < end.getValue()) {
@@ -90,7 +98,9 @@ public final class Redrive {
 
     private void remember(Admin admin, TopicPartition partition, long offset) throws InterruptedException {
         if (!isDryRun) {
-            Answers.await(admin.alterConsumerGroupOffsets(group + "-redrive", Map.of(partition, new OffsetAndMetadata(offset))).all());
+            Answers.await(admin.alterConsumerGroupOffsets(
+                            group + "-redrive", Map.of(partition, new OffsetAndMetadata(offset)))
+                    .all());
         }
     }
 }

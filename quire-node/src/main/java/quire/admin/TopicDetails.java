@@ -1,15 +1,13 @@
 package quire.admin;
 
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -19,14 +17,11 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
-import quire.http.ApiException;
 import quire.http.report.PiecesReport;
-import quire.model.metadata.Login;
-import quire.model.metadata.Tenant;
-import quire.security.ClientLogin;
 
 /** A topic's settings, and some or all of its partitions. */
-public record TopicDetails(String topic, String id, SortedMap<String, String> settings, int partitionCount, List<Partition> partitions) {
+public record TopicDetails(
+        String topic, String id, SortedMap<String, String> settings, int partitionCount, List<Partition> partitions) {
     /**
      * The leader and the offsets are null while the partition has no leader. The journal, the count of moves and the
      * pieces are only for operators.
@@ -42,10 +37,14 @@ public record TopicDetails(String topic, String id, SortedMap<String, String> se
             @Nullable Integer moves,
             @Nullable List<PiecesReport.Piece> pieces) {}
 
-    public static TopicDetails fetch(Admin admin, String topic, IntPredicate isWanted, Supplier<List<PiecesReport.Partition>> placement) throws InterruptedException {
+    public static TopicDetails fetch(
+            Admin admin, String topic, IntPredicate isWanted, Supplier<List<PiecesReport.Partition>> placement)
+            throws InterruptedException {
         TopicDescription description = describe(admin, topic);
-        List<TopicPartitionInfo> wanted = description.partitions().stream().filter(info -> isWanted.test(info.partition())).toList();
-List<TopicPartition> led = wanted.stream()
+        List<TopicPartitionInfo> wanted = description.partitions().stream()
+                .filter(info -> isWanted.test(info.partition()))
+                .toList();
+        List<TopicPartition> led = wanted.stream()
                 .filter(TopicDetails::isLed)
                 .map(info -> new TopicPartition(topic, info.partition()))
                 .toList();
@@ -67,13 +66,18 @@ List<TopicPartition> led = wanted.stream()
                     place == null ? null : place.moves(),
                     place == null ? null : place.pieces()));
         }
-        return new TopicDetails(topic, description.topicId().toString(), settings(admin, topic), description.partitions().size(), partitions);
+        return new TopicDetails(
+                topic,
+                description.topicId().toString(),
+                settings(admin, topic),
+                description.partitions().size(),
+                partitions);
     }
 
-    
-
     static TopicDescription describe(Admin admin, String topic) throws InterruptedException {
-        return Objects.requireNonNull(Answers.await(topic, admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
+        return Objects.requireNonNull(
+                Answers.await(topic, admin.describeTopics(List.of(topic)).allTopicNames())
+                        .get(topic));
     }
 
     private static SortedMap<String, String> settings(Admin admin, String topic) throws InterruptedException {

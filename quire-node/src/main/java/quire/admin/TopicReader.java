@@ -8,22 +8,22 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
 /** Reads a topic one fetch at a time. Kafka's consumer would read ahead from every node, and open batches of any size. */
 final class TopicReader implements AutoCloseable {
     private static final int FETCH_BYTES = 512 << 10;
@@ -43,7 +43,9 @@ final class TopicReader implements AutoCloseable {
     }
 
     List<TopicPartition> partitions() {
-        return topic.partitions().stream().map(info -> new TopicPartition(topic.name(), info.partition())).toList();
+        return topic.partitions().stream()
+                .map(info -> new TopicPartition(topic.name(), info.partition()))
+                .toList();
     }
 
     /**
@@ -51,7 +53,8 @@ final class TopicReader implements AutoCloseable {
      *
      * @param visitor is given messages from the offset up to the end, and says whether it wants more
      */
-    long readSome(TopicPartition partition, long offset, long end, Predicate<StoredMessage> visitor) throws InterruptedException {
+    long readSome(TopicPartition partition, long offset, long end, Predicate<StoredMessage> visitor)
+            throws InterruptedException {
         long next = offset;
         for (RecordBatch batch : fetchPatiently(partition, offset).batches()) {
             if (batch.baseOffset() < end && !batch.isControlBatch()) {
@@ -59,9 +62,15 @@ final class TopicReader implements AutoCloseable {
                 try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
                     while (records.hasNext()) {
                         var each = records.next();
-                        if (each.offset() >= offset && each.offset() < end && !visitor.test(new StoredMessage(
-                                partition.partition(), each.offset(), each.timestamp(), Utils.toNullableArray(each.key()),
-                                Utils.toNullableArray(each.value()), new RecordHeaders(each.headers())))) {
+                        if (each.offset() >= offset
+                                && each.offset() < end
+                                && !visitor.test(new StoredMessage(
+                                        partition.partition(),
+                                        each.offset(),
+                                        each.timestamp(),
+                                        Utils.toNullableArray(each.key()),
+                                        Utils.toNullableArray(each.value()),
+                                        new RecordHeaders(each.headers())))) {
                             return each.offset() + 1;
                         }
                     }
@@ -104,9 +113,12 @@ final class TopicReader implements AutoCloseable {
         if (leader == null || leader.isEmpty()) {
             throw Errors.LEADER_NOT_AVAILABLE.exception();
         }
-        var wanted = new FetchRequest.PartitionData(topic.topicId(), offset, FetchRequest.INVALID_LOG_START_OFFSET, FETCH_BYTES, Optional.empty());
-        var reply = (FetchResponse) calls.ask(leader,
-                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), FETCH_WAIT_MILLIS, 1, Map.of(partition, wanted)));
+        var wanted = new FetchRequest.PartitionData(
+                topic.topicId(), offset, FetchRequest.INVALID_LOG_START_OFFSET, FETCH_BYTES, Optional.empty());
+        var reply = (FetchResponse) calls.ask(
+                leader,
+                FetchRequest.Builder.forConsumer(
+                        ApiKeys.FETCH.latestVersion(), FETCH_WAIT_MILLIS, 1, Map.of(partition, wanted)));
         reply.error().maybeThrow();
         for (var ofTopic : reply.data().responses()) {
             for (var answer : ofTopic.partitions()) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The console: a page, its style and its scripts, served from the jar as they were written. Anybody may load them, so they are kept in memory. */
 final class ConsoleFiles {
     private static final Pattern FILE = Pattern.compile("/|/[a-z]+\\.(html|css|js)");
-    private static final Map<String, String> TYPES = Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
+    private static final Map<String, String> TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
     private static final Map<String, Response> LOADED = new ConcurrentHashMap<>();
 
     private ConsoleFiles() {}
@@ -22,7 +23,9 @@ final class ConsoleFiles {
 
     static Response serve(Request request) {
         String path = request.path().equals("/") ? "/index.html" : request.path();
-        if (request.method().equals("GET") && isFile(path) && LOADED.computeIfAbsent(path, ConsoleFiles::load) instanceof Response file) {
+        if (request.method().equals("GET")
+                && isFile(path)
+                && LOADED.computeIfAbsent(path, ConsoleFiles::load) instanceof Response file) {
             return file;
         }
         throw new ApiException(ApiException.NOT_FOUND, "nothing answers " + request.method() + " " + request.path());

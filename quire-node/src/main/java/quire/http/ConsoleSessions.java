@@ -46,7 +46,8 @@ final class ConsoleSessions {
     }
 
     synchronized @Nullable Session find(String token) {
-        while (!byToken.isEmpty() && System.nanoTime() - byToken.firstEntry().getValue().startNanos > LIFETIME.toNanos()) {
+        while (!byToken.isEmpty()
+                && System.nanoTime() - byToken.firstEntry().getValue().startNanos > LIFETIME.toNanos()) {
             byToken.pollFirstEntry();
         }
         return byToken.get(token);

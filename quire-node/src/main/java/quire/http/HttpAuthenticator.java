@@ -1,7 +1,5 @@
 package quire.http;
 
-import quire.kafka.Caller;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
 import quire.model.metadata.Login;
 import quire.model.metadata.NodeInfo;
-import quire.model.metadata.Tenant;
 import quire.security.Audit;
 import quire.security.ClientLogin;
 import quire.security.Logins;
@@ -36,15 +34,34 @@ public final class HttpAuthenticator {
     private static final long DOOR_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(3500);
 
     private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/serving", "/health/ready");
-    private static final Set<String> FOR_NODES =
-            Set.of("/api/node", "/api/node/pieces", "/api/node/ledgers", "/api/node/bills", "/api/node/inventory", "/api/node/refusals");
+    private static final Set<String> FOR_NODES = Set.of(
+            "/api/node",
+            "/api/node/pieces",
+            "/api/node/ledgers",
+            "/api/node/bills",
+            "/api/node/inventory",
+            "/api/node/refusals");
 
     static final String LOG_IN = "POST /api/session";
     static final String LOG_OUT = "POST /api/session/end";
 
-    private static final Set<String> FOR_TENANTS = Set.of(LOG_IN, LOG_OUT, "GET /api/session", "GET /api/search", "GET /api/list/topics", "GET /api/list/groups",
-            "GET /api/list/queues", "GET /api/topic", "GET /api/topic/messages", "GET /api/group", "POST /api/group/seek", "GET /api/queue",
-            "POST /api/queue/redrive", "GET /api/account", "GET /api/account/bills", "GET /api/account/refusals");
+    private static final Set<String> FOR_TENANTS = Set.of(
+            LOG_IN,
+            LOG_OUT,
+            "GET /api/session",
+            "GET /api/search",
+            "GET /api/list/topics",
+            "GET /api/list/groups",
+            "GET /api/list/queues",
+            "GET /api/topic",
+            "GET /api/topic/messages",
+            "GET /api/group",
+            "POST /api/group/seek",
+            "GET /api/queue",
+            "POST /api/queue/redrive",
+            "GET /api/account",
+            "GET /api/account/bills",
+            "GET /api/account/refusals");
 
     /** Saving usage only hastens what a node does anyway, and a bill can't be read whole without it. */
     private static final Set<String> HARMLESS_POSTS = Set.of(LOG_IN, LOG_OUT, "POST /api/usage/save");
@@ -56,7 +73,8 @@ public final class HttpAuthenticator {
      * @param login null unless somebody has logged in
      * @param session the token of the console's session that the request has or begins, or empty
      */
-    public record Pass(String name, InetAddress from, @Nullable ClientLogin login, Caller caller, String session) {
+    public record Pass(
+            String name, InetAddress from, @Nullable ClientLogin login, Caller caller, String session) {
         public void audit(String action, String outcome) {
             Audit.record(name, from.getHostAddress(), action, outcome);
         }
@@ -68,8 +86,8 @@ public final class HttpAuthenticator {
     private final Consumer<Channel> onKnown;
     private final @Nullable Logins logins;
     private final ConsoleSessions sessions = new ConsoleSessions();
-private final TenantAdmission tenants = new TenantAdmission();
-private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
+    private final TenantAdmission tenants = new TenantAdmission();
+    private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
 
     /** @param onKnown told, on the connection's loop, of each caller that has proved who it is or needn't */
     HttpAuthenticator(NodeView node, HostCheck hosts, Set<InetAddress> frontDoors, Consumer<Channel> onKnown) {
@@ -99,7 +117,8 @@ private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
             return completedFuture(new Pass("anonymous", from, null, Caller.NOBODY, ""));
         }
         // Another site couldn't read the answer, but it could have the node do the work.
-        if (headers.get("Sec-Fetch-Site", "none").endsWith("-site") && !headers.get("Sec-Fetch-Dest", "").equals("document")) {
+        if (headers.get("Sec-Fetch-Site", "none").endsWith("-site")
+                && !headers.get("Sec-Fetch-Dest", "").equals("document")) {
             throw new ApiException(ApiException.FORBIDDEN, "another site's page may not use this API");
         }
         Logins known = logins;
@@ -116,15 +135,16 @@ private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
             ClientLogin given = parse(authorization);
             identified = UnauthenticatedConnection.on(channel).work(() -> byPassword(known, given, from, call));
         }
-        return identified.thenApplyAsync(pass -> {
-            authorise(pass, call);
-            if (pass.caller().tenant() instanceof String tenant) {
-                tenants.admit(tenant, channel);
-            }
-            onKnown.accept(channel);
-                            return pass;
-                        },
-                        channel.eventLoop());
+        return identified.thenApplyAsync(
+                pass -> {
+                    authorise(pass, call);
+                    if (pass.caller().tenant() instanceof String tenant) {
+                        tenants.admit(tenant, channel);
+                    }
+                    onKnown.accept(channel);
+                    return pass;
+                },
+                channel.eventLoop());
     }
 
     boolean isCheckedByAFrontDoor() {
@@ -166,7 +186,8 @@ private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
                 if (!(logins.callerFor(login, from) instanceof Caller caller)) {
                     throw new ApiException(ApiException.UNAUTHORIZED, "the login has just been revoked");
                 }
-                yield new Pass(given.name(), from, given, caller, call.equals(LOG_IN) ? sessions.open(given, login) : "");
+                yield new Pass(
+                        given.name(), from, given, caller, call.equals(LOG_IN) ? sessions.open(given, login) : "");
             }
         };
     }
@@ -178,7 +199,8 @@ private volatile long doorCheckNanos = System.nanoTime() - DOOR_SILENCE_NANOS;
                 throw new ApiException(ApiException.FORBIDDEN, "only an operator may do that");
             }
         } else if (!pass.caller().mayDoAnything() && !call.startsWith("GET ") && !HARMLESS_POSTS.contains(call)) {
-            Audit.refusal(pass.name(), pass.from().getHostAddress(), "change something through the HTTP API", "read-only");
+            Audit.refusal(
+                    pass.name(), pass.from().getHostAddress(), "change something through the HTTP API", "read-only");
             throw new ApiException(ApiException.FORBIDDEN, pass.name() + " is read-only");
         }
     }

@@ -67,14 +67,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private void serve(ChannelHandlerContext context, FullHttpRequest request) {
         boolean wantsBody = !request.method().equals(HttpMethod.HEAD);
         // The console has a form of its own, and a browser must not ask for a password as well.
-boolean isFromAScript = request.headers().contains("Sec-Fetch-Dest", "empty", false);
-CompletableFuture<Response> answer;
+        boolean isFromAScript = request.headers().contains("Sec-Fetch-Dest", "empty", false);
+        CompletableFuture<Response> answer;
         try {
             answer = answer(request, context);
         } catch (RuntimeException e) {
             answer = CompletableFuture.failedFuture(e);
         }
-        answer.exceptionally(HttpConnection::explain).thenAccept(response -> send(response, wantsBody, isFromAScript, context));
+        answer.exceptionally(HttpConnection::explain)
+                .thenAccept(response -> send(response, wantsBody, isFromAScript, context));
     }
 
     @Override
@@ -111,8 +112,16 @@ CompletableFuture<Response> answer;
                         if (!isForUs) {
                             throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
                         }
-                        return routes.answer(new Request(method, path, parameters, body, pass, new SocketCancellation(context.channel())))
-.thenApply(response -> pass.caller().isCurrent() ? response : Response.text(ApiException.UNAUTHORIZED, "the tenant has been deleted"));
+                        return routes.answer(new Request(
+                                        method,
+                                        path,
+                                        parameters,
+                                        body,
+                                        pass,
+                                        new SocketCancellation(context.channel())))
+                                .thenApply(response -> pass.caller().isCurrent()
+                                        ? response
+                                        : Response.text(ApiException.UNAUTHORIZED, "the tenant has been deleted"));
                     });
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
@@ -135,7 +144,8 @@ CompletableFuture<Response> answer;
         return Response.text(HttpResponseStatus.INTERNAL_SERVER_ERROR.code(), "internal error: " + cause);
     }
 
-    private static void send(Response response, boolean withBody, boolean isFromAScript, ChannelHandlerContext context) {
+    private static void send(
+            Response response, boolean withBody, boolean isFromAScript, ChannelHandlerContext context) {
         var message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
@@ -147,7 +157,8 @@ CompletableFuture<Response> answer;
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set(
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,
-                        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none';" + " require-trusted-types-for 'script'; trusted-types 'none'")
+                        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none';"
+                                + " require-trusted-types-for 'script'; trusted-types 'none'")
                 .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .set("x-content-type-options", "nosniff");
         if (response.status() == ApiException.UNAUTHORIZED && !isFromAScript) {

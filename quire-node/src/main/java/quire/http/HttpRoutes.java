@@ -1,22 +1,15 @@
 package quire.http;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.function.Function;
-import quire.http.console.AccountRoutes;
-import quire.http.console.ClientRoutes;
-import quire.http.console.ListRoutes;
-import quire.http.inventory.Inventory;
-import quire.http.inventory.InventoryShare;
-import quire.http.inventory.SharedAnswer;
-import quire.kafka.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import quire.broker.ServingState;
 import quire.http.admin.BucketRoutes;
@@ -27,17 +20,24 @@ import quire.http.admin.TenantRoutes;
 import quire.http.bills.UsageRoutes;
 import quire.http.client.BillQuery;
 import quire.http.client.ControllerList;
+import quire.http.console.AccountRoutes;
+import quire.http.console.ClientRoutes;
+import quire.http.console.ListRoutes;
 import quire.http.health.ClusterSurvey;
 import quire.http.health.Diagnosis;
 import quire.http.health.HealthChecks;
 import quire.http.health.StopCheck;
 import quire.http.health.StrayNodes;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.InventoryShare;
+import quire.http.inventory.SharedAnswer;
 import quire.http.metrics.Metrics;
 import quire.http.report.CatalogReport;
 import quire.http.report.ClusterReport;
 import quire.http.report.DoorReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.UpgradeReport;
+import quire.kafka.Caller;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 
@@ -50,8 +50,8 @@ final class HttpRoutes {
 
     private static final int SURVEYS_AT_ONCE = 4;
 
-/** Of other nodes' lists and bills. Tenants cause them, so they must take no room from reports. */
-private static final int SHARES_AT_ONCE = 64;
+    /** Of other nodes' lists and bills. Tenants cause them, so they must take no room from reports. */
+    private static final int SHARES_AT_ONCE = 64;
 
     private final NodeView node;
     private final HealthChecks health;
@@ -59,12 +59,12 @@ private static final int SHARES_AT_ONCE = 64;
     private final TenantRoutes tenants;
     private final BucketRoutes bucket;
     private final UsageRoutes usage;
-private final SharedAnswer<Inventory> inventory;
-private final ListRoutes lists;
-private final ClientRoutes clients;
-private final AccountRoutes account;
-private final Semaphore tenantsRequests = new Semaphore(TenantAdmission.MOST_AT_ONCE);
-private final Semaphore shares = new Semaphore(SHARES_AT_ONCE);
+    private final SharedAnswer<Inventory> inventory;
+    private final ListRoutes lists;
+    private final ClientRoutes clients;
+    private final AccountRoutes account;
+    private final Semaphore tenantsRequests = new Semaphore(TenantAdmission.MOST_AT_ONCE);
+    private final Semaphore shares = new Semaphore(SHARES_AT_ONCE);
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
     private final Semaphore reports = new Semaphore(REPORTS_AT_ONCE);
     private final Semaphore surveys = new Semaphore(SURVEYS_AT_ONCE, true);
@@ -76,10 +76,10 @@ private final Semaphore shares = new Semaphore(SHARES_AT_ONCE);
         this.tenants = new TenantRoutes(node, orders);
         this.bucket = new BucketRoutes(node);
         this.usage = new UsageRoutes(node);
-this.inventory = new SharedAnswer<>(Duration.ofSeconds(1), () -> Inventory.take(node, null, Caller.ANYONE));
-this.lists = new ListRoutes(node, inventory);
-this.clients = new ClientRoutes(node, inventory);
-this.account = new AccountRoutes(node, usage);
+        this.inventory = new SharedAnswer<>(Duration.ofSeconds(1), () -> Inventory.take(node, null, Caller.ANYONE));
+        this.lists = new ListRoutes(node, inventory);
+        this.clients = new ClientRoutes(node, inventory);
+        this.account = new AccountRoutes(node, usage);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -101,24 +101,34 @@ this.account = new AccountRoutes(node, usage);
             case "GET /api/safe-to-stop" -> surveying(() -> Response.json(safeToStop(request.number("node"))));
             case "GET /api/stray-nodes" -> surveying(() -> Response.json(StrayNodes.find(node)));
             case "GET /api/session" -> forConsole(request, account::identity);
-case HttpAuthenticator.LOG_IN -> completedFuture(Response.json(Map.of("token", request.pass().session())));
-case HttpAuthenticator.LOG_OUT -> completedFuture(Response.json(true));
-case "GET /api/search" -> forConsole(request, lists::search);
-case "GET /api/list/tenants" -> forConsole(request, lists::tenants);
-case "GET /api/list/topics" -> forConsole(request, lists::topics);
-case "GET /api/list/groups" -> forConsole(request, lists::groups);
-case "GET /api/list/queues" -> forConsole(request, lists::queues);
-case "GET /api/topic" -> forConsole(request, clients::topic);
-case "GET /api/topic/messages" -> forConsole(request, clients::messages);
-case "GET /api/group" -> forConsole(request, clients::group);
-case "POST /api/group/seek" -> forConsole(request, clients::seek);
-case "GET /api/queue" -> forConsole(request, clients::queue);
-case "POST /api/queue/redrive" -> forConsole(request, clients::redrive);
-case "GET /api/account" -> forConsole(request, account::describe);
-case "GET /api/account/bills" -> forConsole(request, account::bills);
-case "GET /api/account/refusals" -> forConsole(request, account::refusals);
-case "GET /api/node/inventory" -> within(shares, () -> Response.bytes(InventoryShare.of(node, request.has("tenant") ? request.text("tenant") : null).encode()));
-case "GET /api/node/refusals" -> within(shares, () -> Response.json(node.accounts().refusals.of(request.text("tenant"), request.longNumber("id"))));
+            case HttpAuthenticator.LOG_IN ->
+                completedFuture(Response.json(Map.of("token", request.pass().session())));
+            case HttpAuthenticator.LOG_OUT -> completedFuture(Response.json(true));
+            case "GET /api/search" -> forConsole(request, lists::search);
+            case "GET /api/list/tenants" -> forConsole(request, lists::tenants);
+            case "GET /api/list/topics" -> forConsole(request, lists::topics);
+            case "GET /api/list/groups" -> forConsole(request, lists::groups);
+            case "GET /api/list/queues" -> forConsole(request, lists::queues);
+            case "GET /api/topic" -> forConsole(request, clients::topic);
+            case "GET /api/topic/messages" -> forConsole(request, clients::messages);
+            case "GET /api/group" -> forConsole(request, clients::group);
+            case "POST /api/group/seek" -> forConsole(request, clients::seek);
+            case "GET /api/queue" -> forConsole(request, clients::queue);
+            case "POST /api/queue/redrive" -> forConsole(request, clients::redrive);
+            case "GET /api/account" -> forConsole(request, account::describe);
+            case "GET /api/account/bills" -> forConsole(request, account::bills);
+            case "GET /api/account/refusals" -> forConsole(request, account::refusals);
+            case "GET /api/node/inventory" ->
+                within(
+                        shares,
+                        () -> Response.bytes(
+                                InventoryShare.of(node, request.has("tenant") ? request.text("tenant") : null)
+                                        .encode()));
+            case "GET /api/node/refusals" ->
+                within(
+                        shares,
+                        () -> Response.json(
+                                node.accounts().refusals.of(request.text("tenant"), request.longNumber("id"))));
             case "GET /api/topic/pieces" ->
                 slowly(() -> Response.json(new PieceSurvey(node).ofCluster(node.syncedTopic(request.text("name")))));
             case "GET /api/node/pieces" ->
@@ -130,7 +140,7 @@ case "GET /api/node/refusals" -> within(shares, () -> Response.json(node.account
             case "GET /api/node/catalog" -> slowly(() -> Response.json(CatalogReport.ofNode(node)));
             case "GET /api/controller/catalog" -> slowly(() -> Response.json(CatalogReport.ofController(node)));
             case "POST /api/topic/move" -> slowly(() -> Response.json(OperatorMove.serve(node, request)));
-            
+
             case "GET /api/upgrade" -> slowly(() -> Response.json(UpgradeReport.of(node.broker())));
             case "POST /api/upgrade/finalize" -> orders.give(request, new AdminCommand.FinaliseUpgrade());
             case "POST /api/duty" ->
@@ -174,7 +184,8 @@ case "GET /api/node/refusals" -> within(shares, () -> Response.json(node.account
     }
 
     private CompletableFuture<Response> forConsole(Request request, Function<Request, Response> work) {
-        return within(request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> work.apply(request));
+        return within(
+                request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> work.apply(request));
     }
 
     private CompletableFuture<Response> surveying(Supplier<Response> work) {

@@ -1,8 +1,5 @@
 package quire.http;
 
-import quire.groups.coordinator.GroupSummary;
-import quire.kafka.Caller;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +12,9 @@ import quire.broker.Broker;
 import quire.broker.BrokerStatus;
 import quire.broker.Holdings;
 import quire.broker.RecalledCatalog;
+import quire.groups.coordinator.GroupSummary;
 import quire.groups.limits.GroupStats;
+import quire.kafka.Caller;
 import quire.kafka.KafkaStats;
 import quire.kafka.quota.Accounts;
 import quire.model.metadata.Address;
@@ -90,8 +89,8 @@ public interface NodeView {
 
     GroupStats groups();
 
-/** See {@link quire.groups.Groups#summarise}. */
-CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller);
+    /** See {@link quire.groups.Groups#summarise}. */
+    CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller);
 
     /** A sentence for each event loop that is stuck, and for the group coordinator and the controller if they are. */
     List<String> stalls();

@@ -46,10 +46,10 @@ public record Request(
     }
 
     public String text(String name, String otherwise) {
-return has(name) ? text(name) : otherwise;
-}
+        return has(name) ? text(name) : otherwise;
+    }
 
-public int number(String name) {
+    public int number(String name) {
         return parse(name, text(name), Integer::parseInt);
     }
 

@@ -10,11 +10,11 @@ public record Response(int status, String type, byte[] body) {
     }
 
     /** For another node. */
-public static Response bytes(byte[] body) {
-return new Response(OK, "application/octet-stream", body);
-}
+    public static Response bytes(byte[] body) {
+        return new Response(OK, "application/octet-stream", body);
+    }
 
-public static Response json(Object value) {
+    public static Response json(Object value) {
         return new Response(OK, Json.TYPE, Json.write(value));
     }
 }

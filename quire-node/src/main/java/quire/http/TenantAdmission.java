@@ -25,9 +25,13 @@ final class TenantAdmission {
     /** The request counts until its connection closes, so that unread answers count too. */
     void admit(String tenant, Channel connection) {
         long now = System.nanoTime();
-        byTenant.values().removeIf(use -> use.open == 0 && use.rate.credit(REQUESTS_PER_SECOND, now) > REQUESTS_PER_SECOND - 0.01);
+        byTenant.values()
+                .removeIf(
+                        use -> use.open == 0 && use.rate.credit(REQUESTS_PER_SECOND, now) > REQUESTS_PER_SECOND - 0.01);
         Use use = byTenant.computeIfAbsent(tenant, _ -> new Use());
-        if (open >= MOST_AT_ONCE || use.open >= MOST_FOR_A_TENANT || use.rate.waitMillis(REQUESTS_PER_SECOND, System.nanoTime()) > 0) {
+        if (open >= MOST_AT_ONCE
+                || use.open >= MOST_FOR_A_TENANT
+                || use.rate.waitMillis(REQUESTS_PER_SECOND, System.nanoTime()) > 0) {
             throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many requests; try again in a moment");
         }
         use.rate.spend(1, REQUESTS_PER_SECOND, System.nanoTime());

@@ -1,8 +1,5 @@
 package quire.node;
 
-import quire.groups.coordinator.GroupSummary;
-import quire.kafka.Caller;
-
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -34,10 +31,12 @@ import quire.controller.commit.Quorum;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.RateExchange;
 import quire.groups.Groups;
+import quire.groups.coordinator.GroupSummary;
 import quire.groups.limits.GroupStats;
 import quire.http.Billing;
 import quire.http.HttpServer;
 import quire.http.NodeView;
+import quire.kafka.Caller;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
 import quire.kafka.KafkaStats;
@@ -308,11 +307,11 @@ public final class Node implements NodeView {
     }
 
     @Override
-public CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller) {
-return groups.summarise(caller, journal);
-}
+    public CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller) {
+        return groups.summarise(caller, journal);
+    }
 
-@Override
+    @Override
     public @Nullable Tls tls() {
         return tls;
     }

@@ -1,21 +1,19 @@
 package quire.cli.group;
 
-import java.util.Objects;
-import quire.admin.GroupDetails;
-
 import static quire.admin.Answers.await;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import quire.admin.GroupDetails;
 import quire.cli.support.AdminVerb;
-import quire.cli.support.CommandFailure;
 import quire.cli.support.Table;
 
 @Command(
@@ -28,7 +26,6 @@ import quire.cli.support.Table;
             GroupCommand.Delete.class
         })
 public final class GroupCommand {
-    
 
     @Command(name = "list", description = "List consumer groups.", footer = "%nExample:%n  quire group list acme.")
     static final class ListAll extends AdminVerb {
@@ -69,24 +66,31 @@ public final class GroupCommand {
         protected void run(Admin admin) throws InterruptedException {
             GroupDetails details = GroupDetails.fetch(admin, group);
             output.print(details, () -> forPeople(details));
-}
-
-private static String forPeople(GroupDetails details) {
-        var offsets = new Table("TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER");
-        for (GroupDetails.Partition each : details.partitions()) {
-            offsets.row(
-                    each.topic(),
-                    each.partition(),
-                    Objects.toString(each.committed(), ""),
-                    each.end(),
-                    each.lag(),
-                    Objects.toString(each.member(), ""));
         }
-        var people = new Table("MEMBER", "CLIENT", "HOST");
-        details.members().forEach(member -> people.row(member.id(), member.client(), member.host()));
-        return "%s is %s, with a lag of %d. Protocol: %s. Coordinator: node %d.\n\n%s%s"
-                .formatted(details.group(), details.state(), details.lag(), details.protocol(), details.coordinator(), offsets, details.members().isEmpty() ? "" : "\n\n" + people);
-    }
+
+        private static String forPeople(GroupDetails details) {
+            var offsets = new Table("TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER");
+            for (GroupDetails.Partition each : details.partitions()) {
+                offsets.row(
+                        each.topic(),
+                        each.partition(),
+                        Objects.toString(each.committed(), ""),
+                        each.end(),
+                        each.lag(),
+                        Objects.toString(each.member(), ""));
+            }
+            var people = new Table("MEMBER", "CLIENT", "HOST");
+            details.members().forEach(member -> people.row(member.id(), member.client(), member.host()));
+            return "%s is %s, with a lag of %d. Protocol: %s. Coordinator: node %d.\n\n%s%s"
+                    .formatted(
+                            details.group(),
+                            details.state(),
+                            details.lag(),
+                            details.protocol(),
+                            details.coordinator(),
+                            offsets,
+                            details.members().isEmpty() ? "" : "\n\n" + people);
+        }
     }
 
     @Command(

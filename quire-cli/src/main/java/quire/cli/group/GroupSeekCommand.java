@@ -1,29 +1,14 @@
 package quire.cli.group;
 
-import quire.admin.GroupSeek;
-
-import static quire.admin.Answers.await;
-
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.GroupSeek;
 import quire.cli.support.AdminVerb;
-import quire.cli.support.CommandFailure;
 import quire.cli.support.Table;
 
 @Command(name = "seek", description = "Move the committed offsets of a group that has no members.", footer = """

@@ -1,16 +1,14 @@
 package quire.cli.queue;
 
-import quire.admin.Answers;
-import quire.admin.QueueReport;
-
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListGroupsOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import quire.admin.Answers;
+import quire.admin.QueueReport;
 import quire.cli.support.AdminVerb;
-import quire.cli.support.KafkaClients;
 
 @Command(
         name = "queue",

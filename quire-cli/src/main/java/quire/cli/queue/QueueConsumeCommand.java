@@ -1,7 +1,5 @@
 package quire.cli.queue;
 
-import quire.admin.Answers;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.Answers;
 import quire.cli.support.KafkaClients;
 import quire.cli.support.MessagePrinter;
 

@@ -21,7 +21,8 @@ final class QueueTables {
 
     static String describe(QueueReport report) {
         Table table = tableWith("TOPIC", "PARTITION", "START");
-        report.partitions().forEach(each -> table.row(cells(each.counts(), each.topic(), each.partition(), each.startOffset())));
+        report.partitions()
+                .forEach(each -> table.row(cells(each.counts(), each.topic(), each.partition(), each.startOffset())));
         String problems = report.partitions().stream()
                 .filter(each -> !each.problem().isEmpty())
                 .map(each -> "\n%s-%d is held up: %s.".formatted(each.topic(), each.partition(), each.problem()))
@@ -31,8 +32,17 @@ final class QueueTables {
     }
 
     private static Object[] cells(QueueReport.Counts counts, Object... first) {
-        return Stream.concat(Stream.of(first), Stream.of(counts.waiting(), counts.inFlight(), counts.delayed(), counts.dying(), counts.dead(),
-                        counts.dropped(), counts.expired(), counts.oldestSeconds() < 0 ? "" : counts.oldestSeconds() + "s"))
+        return Stream.concat(
+                        Stream.of(first),
+                        Stream.of(
+                                counts.waiting(),
+                                counts.inFlight(),
+                                counts.delayed(),
+                                counts.dying(),
+                                counts.dead(),
+                                counts.dropped(),
+                                counts.expired(),
+                                counts.oldestSeconds() < 0 ? "" : counts.oldestSeconds() + "s"))
                 .toArray();
     }
 

@@ -1,34 +1,12 @@
 package quire.cli.queue;
 
-import quire.admin.ReadLimits;
-import quire.admin.Redrive;
-
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.ReadLimits;
+import quire.admin.Redrive;
 import quire.cli.support.AdminVerb;
-import quire.cli.support.CommandFailure;
-import quire.cli.support.KafkaClients;
-import quire.feature.queues.delivery.QueueSettings;
-import quire.model.entry.BatchBytes;
 
 @Command(
         name = "redrive",
@@ -38,7 +16,6 @@ import quire.model.entry.BatchBytes;
         },
         footer = "%nExample:%n  quire queue redrive acme.workers --dry-run")
 final class RedriveCommand extends AdminVerb {
-    
 
     @Parameters(paramLabel = "GROUP")
     String group;
@@ -55,7 +32,13 @@ final class RedriveCommand extends AdminVerb {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         Redrive.Result result = new Redrive(group, most, isDryRun, ReadLimits.NONE).run(admin, clients);
-        output.print(result, () -> "%s %d messages from %s, and passed over %d that aren't from this group's queues."
-                .formatted(isDryRun ? "Would have redriven" : "Redrove", result.redriven(), result.deadLetterTopic(), result.notTheGroups()));
+        output.print(
+                result,
+                () -> "%s %d messages from %s, and passed over %d that aren't from this group's queues."
+                        .formatted(
+                                isDryRun ? "Would have redriven" : "Redrove",
+                                result.redriven(),
+                                result.deadLetterTopic(),
+                                result.notTheGroups()));
     }
 }

@@ -1,27 +1,20 @@
 package quire.cli.support;
 
-import quire.admin.Answers;
-import quire.admin.ClientFactory;
-
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quire.admin.Answers;
+import quire.admin.ClientFactory;
 import quire.model.metadata.Address;
 
 /** Kafka clients for the cluster that the command line names. */
@@ -41,8 +34,6 @@ public final class KafkaClients extends ClientFactory {
         return clients;
     }
 
-    
-
     public KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> own) {
         var defaults = new HashMap<>(own);
         // So that a frozen node leaves time to try another, and yet a slow link can bring a whole fetch.
@@ -56,8 +47,6 @@ public final class KafkaClients extends ClientFactory {
         return new KafkaShareConsumer<>(settings(own), new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    
-
     public static CommandFailure explain(KafkaException thrown) {
         Throwable cause = Answers.causeOf(thrown);
         String message = Objects.toString(cause.getMessage(), cause.getClass().getSimpleName());
@@ -69,7 +58,7 @@ public final class KafkaClients extends ClientFactory {
     }
 
     @Override
-protected Map<String, Object> settings(Map<String, Object> defaults) {
+    protected Map<String, Object> settings(Map<String, Object> defaults) {
         List<Address> usable = BootstrapProbe.usable(bootstrap.addresses());
         if (usable.isEmpty()) {
             throw bootstrap.unreachable();

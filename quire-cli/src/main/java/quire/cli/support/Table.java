@@ -1,7 +1,5 @@
 package quire.cli.support;
 
-import quire.admin.Answers;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import quire.admin.Answers;
 
 /** Aligned columns. No cell is left blank, so that awk can count them. */
 public final class Table {

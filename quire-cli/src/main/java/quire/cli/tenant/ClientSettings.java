@@ -1,7 +1,5 @@
 package quire.cli.tenant;
 
-import quire.admin.Answers;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import quire.admin.Answers;
 import quire.cli.local.LocalSecurity;
 import quire.cli.support.Bootstrap;
 import quire.cli.support.CommandFailure;

@@ -1,7 +1,5 @@
 package quire.cli.topic;
 
-import quire.admin.Answers;
-
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,6 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.Answers;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
 import quire.cli.support.MessagePrinter;
@@ -214,9 +213,9 @@ final class ConsumeCommand implements Callable<Integer> {
     private boolean othersKeep(Set<TopicPartition> partitions, String groupId, String self)
             throws InterruptedException {
         try (Admin admin = clients.admin()) {
-            ConsumerGroupDescription found = Objects.requireNonNull(Answers.await(
-                            admin.describeConsumerGroups(List.of(groupId)).all())
-                    .get(groupId));
+            ConsumerGroupDescription found = Objects.requireNonNull(
+                    Answers.await(admin.describeConsumerGroups(List.of(groupId)).all())
+                            .get(groupId));
             return found.groupState() == GroupState.STABLE
                     && found.members().stream()
                             .filter(member -> !member.consumerId().equals(self))

@@ -1,7 +1,5 @@
 package quire.cli.topic;
 
-import quire.admin.Answers;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,6 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.Answers;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
 import quire.cli.support.Output;

@@ -1,7 +1,5 @@
 package quire.cli.topic;
 
-import quire.admin.Answers;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +7,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import quire.admin.Answers;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
 
@@ -49,8 +48,7 @@ final class SameTopic implements AutoCloseable {
                 var described = admin.describeTopics(List.of(name), options)
                         .topicNameValues()
                         .get(name);
-                return Answers.await(name, Objects.requireNonNull(described))
-                        .topicId();
+                return Answers.await(name, Objects.requireNonNull(described)).topicId();
             } catch (TimeoutException e) {
                 if (tries == TRIES) {
                     throw e;

@@ -1,7 +1,5 @@
 package quire.cli.topic;
 
-import quire.admin.TopicDetails;
-
 import static quire.admin.Answers.await;
 
 import java.util.ArrayList;
@@ -22,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.TopicDetails;
 import quire.cli.support.AdminVerb;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
@@ -115,7 +114,8 @@ public final class TopicCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            TopicDetails details = TopicDetails.fetch(admin, topic, _ -> true, () -> TopicText.placement(new ClusterApi(clients.bootstrap), topic));
+            TopicDetails details = TopicDetails.fetch(
+                    admin, topic, _ -> true, () -> TopicText.placement(new ClusterApi(clients.bootstrap), topic));
             output.print(details, () -> TopicText.forPeople(details));
         }
     }

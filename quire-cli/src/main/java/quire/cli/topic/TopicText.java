@@ -6,17 +6,17 @@ import quire.admin.TopicDetails;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Table;
+import quire.http.ApiException;
 import quire.http.report.PiecesReport;
 import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;
 import quire.security.ClientLogin;
 
-import quire.http.ApiException;
 /** What {@code quire topic describe} shows. */
 final class TopicText {
-private TopicText() {}
+    private TopicText() {}
 
-static String forPeople(TopicDetails details) {
+    static String forPeople(TopicDetails details) {
         var text = new StringBuilder("Topic " + details.topic() + " (id " + details.id() + ")\n");
         details.settings().forEach((key, value) -> text.append("  " + key + "=" + value + "\n"));
         var table = new Table("PARTITION", "LEADER", "REPLICAS", "IN-SYNC", "START", "NEXT", "JOURNAL", "PIECES");

@@ -48,16 +48,20 @@ public final class QueueService implements QueueDesk {
 
     /** Every group's queue in those of the partitions that this node serves. Any thread may call it, with a few hundred at a time. */
     public CompletableFuture<List<Map.Entry<String, QueueStatus>>> describeAll(List<Route> routes) {
-        return CompletableFuture.supplyAsync(() -> {
-            List<Map.Entry<String, QueueStatus>> queues = new ArrayList<>();
-            for (Route route : routes) {
-                if (ledQueuesOf(route) instanceof LedQueues led && led.serves(route)) {
-                    led.committed().of(route.pieceId())
-                            .forEach(queue -> queues.add(Map.entry(queue.group(), new OrderExecutor(led, queue.group(), 0).describe(route))));
-                }
-            }
-            return queues;
-        }, context.engine());
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    List<Map.Entry<String, QueueStatus>> queues = new ArrayList<>();
+                    for (Route route : routes) {
+                        if (ledQueuesOf(route) instanceof LedQueues led && led.serves(route)) {
+                            led.committed()
+                                    .of(route.pieceId())
+                                    .forEach(queue -> queues.add(Map.entry(
+                                            queue.group(), new OrderExecutor(led, queue.group(), 0).describe(route))));
+                        }
+                    }
+                    return queues;
+                },
+                context.engine());
     }
 
     @Override

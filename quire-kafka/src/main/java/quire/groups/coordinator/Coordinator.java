@@ -237,7 +237,8 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         return list(caller, List.of(journal), shard -> shard.summarise(caller));
     }
 
-    private <T> CompletableFuture<List<T>> list(Caller caller, List<Integer> journals, Function<HostedShard, CompletableFuture<List<T>>> groupsOf) {
+    private <T> CompletableFuture<List<T>> list(
+            Caller caller, List<Integer> journals, Function<HostedShard, CompletableFuture<List<T>>> groupsOf) {
         Shards running = shards;
         var leaderships = new ArrayList<LedJournal>();
         var all = new ArrayList<HostedShard>();

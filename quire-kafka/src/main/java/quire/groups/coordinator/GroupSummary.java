@@ -1,6 +1,11 @@
 package quire.groups.coordinator;
 
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Locale;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorServices;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -10,11 +15,6 @@ import quire.model.codec.ByteWriter;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 /**
  * A group as its coordinator has it, for lists that show lag.
  *
@@ -25,14 +25,18 @@ public record GroupSummary(String name, String protocol, String state, int membe
         return protocol.equals("share");
     }
 
-    static GroupSummary of(ListedGroup listed, @Nullable Group group, GroupCoordinatorShard shard, long committed, Catalog catalog) {
+    static GroupSummary of(
+            ListedGroup listed, @Nullable Group group, GroupCoordinatorShard shard, long committed, Catalog catalog) {
         var ids = new LongArrayList();
         var values = new LongArrayList();
         if (group != null && group.type() != Group.GroupType.SHARE) {
             var all = new OffsetFetchRequestGroup().setGroupId(listed.groupId());
-            for (var stored : GroupCoordinatorServices.offsetsOf(shard).fetchAllOffsets(all, committed).topics()) {
+            for (var stored : GroupCoordinatorServices.offsetsOf(shard)
+                    .fetchAllOffsets(all, committed)
+                    .topics()) {
                 for (var partition : stored.partitions()) {
-                    if (catalog.topic(stored.name()) instanceof Topic topic && partition.partitionIndex() < topic.partitionCount()) {
+                    if (catalog.topic(stored.name()) instanceof Topic topic
+                            && partition.partitionIndex() < topic.partitionCount()) {
                         ids.add(topic.partitionId(partition.partitionIndex()));
                         values.add(partition.committedOffset());
                     }
@@ -40,18 +44,26 @@ public record GroupSummary(String name, String protocol, String state, int membe
             }
         }
         String state = listed.groupState().replaceAll("(?<=.)[A-Z]", "-$0").toLowerCase(Locale.ROOT);
-        return new GroupSummary(listed.groupId(), listed.groupType().toLowerCase(Locale.ROOT), state, group == null ? 0 : group.numMembers(),
+        return new GroupSummary(
+                listed.groupId(),
+                listed.groupType().toLowerCase(Locale.ROOT),
+                state,
+                group == null ? 0 : group.numMembers(),
                 new Long2LongArrayMap(ids.toLongArray(), values.toLongArray()));
     }
 
     public void write(ByteWriter out) {
-        out.string(name).string(protocol).string(state).int32(members)
+        out.string(name)
+                .string(protocol)
+                .string(state)
+                .int32(members)
                 .list(offsets.keySet(), (id, each) -> each.int64(id))
                 .list(offsets.values(), (offset, each) -> each.int64(offset));
     }
 
     public static GroupSummary read(ByteReader in) {
-        return new GroupSummary(in.string(), in.string(), in.string(), in.int32(), new Long2LongArrayMap(longs(in), longs(in)));
+        return new GroupSummary(
+                in.string(), in.string(), in.string(), in.int32(), new Long2LongArrayMap(longs(in), longs(in)));
     }
 
     private static long[] longs(ByteReader in) {

@@ -1,12 +1,11 @@
 package quire.groups.coordinator;
 
-import java.util.function.BiFunction;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -172,11 +171,15 @@ final class HostedShard implements GroupWork {
 
     /** Any thread. */
     CompletableFuture<List<GroupSummary>> summarise(Caller caller) {
-        return list(caller, new ListGroupsRequestData(),
-                (listed, committed) -> GroupSummary.of(listed, group(listed.groupId()), Objects.requireNonNull(state), committed, catalog));
+        return list(
+                caller,
+                new ListGroupsRequestData(),
+                (listed, committed) -> GroupSummary.of(
+                        listed, group(listed.groupId()), Objects.requireNonNull(state), committed, catalog));
     }
 
-    private <T> CompletableFuture<List<T>> list(Caller caller, ListGroupsRequestData request, BiFunction<ListedGroup, Long, T> describe) {
+    private <T> CompletableFuture<List<T>> list(
+            Caller caller, ListGroupsRequestData request, BiFunction<ListedGroup, Long, T> describe) {
         return inTurnOf(
                 Objects.requireNonNullElse(caller.tenant(), Tenant.OPERATOR),
                 true,
@@ -191,8 +194,10 @@ final class HostedShard implements GroupWork {
                     }
                     listed.removeIf(group ->
                             !caller.mayName(group.groupId()) || tenants.holdsDeleted(Topic.tenantOf(group.groupId())));
-                    return listed.stream().map(group -> describe.apply(group, committed)).toList();
-}));
+                    return listed.stream()
+                            .map(group -> describe.apply(group, committed))
+                            .toList();
+                }));
     }
 
     /** Any thread. See {@link ShardTransactions#end}. */

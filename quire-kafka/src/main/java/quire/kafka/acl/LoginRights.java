@@ -1,9 +1,8 @@
 package quire.kafka.acl;
 
-import java.util.function.Predicate;
-
 import java.net.InetAddress;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.server.authorizer.internals.CidrUtils;
@@ -15,7 +14,7 @@ public final class LoginRights {
     private static final AclOperation[] OPERATIONS = AclOperation.values();
 
     private final boolean dependOnAddress;
-private final TenantAcls row;
+    private final TenantAcls row;
     private final AclIndex index;
     private final BitSet[] allowing = new BitSet[OPERATIONS.length];
     private final BitSet[] denying = new BitSet[OPERATIONS.length];
@@ -24,10 +23,11 @@ private final TenantAcls row;
         this.row = row;
         index = AclIndex.of(row);
         String address = from.getHostAddress();
-Predicate<Acl> isForLogin = acl -> acl.login().equals(Acl.ANY) || acl.login().equals(login);
-dependOnAddress = row.acls().stream().anyMatch(isForLogin.and(acl -> !acl.host().equals(Acl.ANY)));
-        BitSet own = index.select(
-                acl -> isForLogin.test(acl) && isFrom(acl.host(), from, address));
+        Predicate<Acl> isForLogin =
+                acl -> acl.login().equals(Acl.ANY) || acl.login().equals(login);
+        dependOnAddress =
+                row.acls().stream().anyMatch(isForLogin.and(acl -> !acl.host().equals(Acl.ANY)));
+        BitSet own = index.select(acl -> isForLogin.test(acl) && isFrom(acl.host(), from, address));
         for (AclOperation operation : OPERATIONS) {
             allowing[operation.ordinal()] =
                     index.select(acl -> acl.allows() && (isFor(acl, operation) || implies(acl, operation)));

@@ -1,7 +1,6 @@
 package quire.kafka.auth;
 
 import java.util.Locale;
-
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,7 +32,7 @@ public final class AccessPolicy {
         }
         CompletableFuture<? extends ApiMessage> reply = api.handler().apply(context, request);
         Errors ofItems = refusalOf(access, context, true);
-if (audited != Audited.ALWAYS) {
+        if (audited != Audited.ALWAYS) {
             if (ofItems != Errors.NONE) {
                 RequestAudit.refused(context, ofItems);
             }
@@ -64,8 +63,21 @@ if (audited != Audited.ALWAYS) {
                 ? "Only an operator may do that."
                 : !name.isEmpty() && !caller.mayName(name)
                         ? "The name doesn't begin with the tenant's."
-                        : "No ACL allows this login %s on the %s.".formatted(need.operation(), need.type().name().toLowerCase(Locale.ROOT).replace('_', ' '));
-        context.allowance().refusals().add(caller, context.header().apiKey(), name, errorFor(need.type()).name(), reason);
+                        : "No ACL allows this login %s on the %s."
+                                .formatted(
+                                        need.operation(),
+                                        need.type()
+                                                .name()
+                                                .toLowerCase(Locale.ROOT)
+                                                .replace('_', ' '));
+        context.allowance()
+                .refusals()
+                .add(
+                        caller,
+                        context.header().apiKey(),
+                        name,
+                        errorFor(need.type()).name(),
+                        reason);
     }
 
     private static boolean isAllowed(RequiredAccess.Need need, Caller caller) {

@@ -1,13 +1,10 @@
 package quire.kafka.auth;
 
 import io.netty.channel.socket.SocketChannel;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.jspecify.annotations.Nullable;
-import quire.kafka.Caller;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.ApiRoute;
 import quire.kafka.net.ApiRoutes;
@@ -17,8 +14,6 @@ import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.spec.Cost;
-import quire.model.metadata.Login;
-import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
 import quire.security.Logins;
 import quire.security.Tls;
@@ -55,8 +50,6 @@ public final class SaslGate implements ClientSession.Reception {
         UnauthenticatedConnection stranger = UnauthenticatedConnection.on(channel);
         return new SaslSession(this, stranger, stranger.call().from().getAddress(), new ConnectionAllowance(accounts));
     }
-
-    
 
     private static ApiRoute login(ApiKeys key, Endpoint endpoint) {
         return ApiRoute.forGreeting(

@@ -1,8 +1,5 @@
 package quire.kafka.auth;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import quire.kafka.quota.RecentRefusals;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetAddress;
@@ -13,6 +10,7 @@ import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +20,7 @@ import quire.kafka.net.ClientSession;
 import quire.kafka.net.Codec;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.kafka.quota.RecentRefusals;
 import quire.model.metadata.Login;
 import quire.security.Audit;
 import quire.security.Logins;
@@ -187,10 +186,11 @@ final class SaslSession implements ClientSession {
                             if (synced
                                     && (refused.claim() == null
                                             || lobby.logins.stillHolds(refused.verdict(), refused.claim()))) {
-                                if (refused.claim() instanceof Logins.Claim claim && claim.login() instanceof Login known) {
-tellTenant(known, Errors.SASL_AUTHENTICATION_FAILED.name(), message);
-}
-refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
+                                if (refused.claim() instanceof Logins.Claim claim
+                                        && claim.login() instanceof Login known) {
+                                    tellTenant(known, Errors.SASL_AUTHENTICATION_FAILED.name(), message);
+                                }
+                                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
                             } else {
                                 hangUp(exchange);
                             }
@@ -212,7 +212,7 @@ refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
         if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant(), stranger.mostForOneTenant())) {
             Audit.refusal(
                     accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
-tellTenant(accepted, "DISCONNECTED", "The tenant had all the connections to one node that it may.");
+            tellTenant(accepted, "DISCONNECTED", "The tenant had all the connections to one node that it may.");
             return false;
         }
         stranger.recognise();
@@ -223,8 +223,12 @@ tellTenant(accepted, "DISCONNECTED", "The tenant had all the connections to one 
     }
 
     private void tellTenant(Login refused, String error, String reason) {
-        allowance.refusals().add(refused.tenant(), lobby.tenants.idOf(refused.tenant()).value(),
-                new RecentRefusals.Cause(refused.name(), ApiKeys.SASL_AUTHENTICATE.name, "", error, reason));
+        allowance
+                .refusals()
+                .add(
+                        refused.tenant(),
+                        lobby.tenants.idOf(refused.tenant()).value(),
+                        new RecentRefusals.Cause(refused.name(), ApiKeys.SASL_AUTHENTICATE.name, "", error, reason));
     }
 
     private void goOn(InFlightRequest exchange, byte[] bytes) {

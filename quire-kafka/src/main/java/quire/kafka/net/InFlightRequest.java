@@ -228,7 +228,8 @@ public final class InFlightRequest {
             loop().counters.throttled.increment();
         }
         if (allowance().isTenants()) {
-            var notes = new RefusalNotes(visitor().caller(), header.apiKey(), allowance().refusals());
+            var notes = new RefusalNotes(
+                    visitor().caller(), header.apiKey(), allowance().refusals());
             notes.search(response, bytes);
             if (throttleMillis > 0) {
                 notes.noteThrottling(allowance().quotaInDebt(header.apiKey()));

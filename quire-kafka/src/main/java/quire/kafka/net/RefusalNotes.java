@@ -1,11 +1,10 @@
 package quire.kafka.net;
 
-import org.apache.kafka.common.Uuid;
-
 import java.util.Collection;
 import java.util.EnumSet;
-import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -18,7 +17,6 @@ import quire.kafka.quota.RecentRefusals;
 import quire.kafka.spec.MessageField;
 import quire.model.metadata.Quota;
 
-import org.apache.kafka.common.errors.AuthorizationException;
 /** Finds what a reply to a tenant refuses, for its {@link RecentRefusals}. Errors that clients get over by themselves are left out. */
 record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
     /** Larger replies are rare, and would take too long to search. */
@@ -27,10 +25,14 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
     private static final Set<String> NAME_FIELDS = Set.of("name", "topic", "topicName", "groupId", "resourceName");
 
     /** They are called retriable, and seldom pass. */
-    private static final Set<Errors> LASTING = EnumSet.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.KAFKA_STORAGE_ERROR, Errors.CORRUPT_MESSAGE);
+    private static final Set<Errors> LASTING =
+            EnumSet.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.KAFKA_STORAGE_ERROR, Errors.CORRUPT_MESSAGE);
 
     private static final Set<Errors> ROUTINE = EnumSet.of(
-            Errors.MEMBER_ID_REQUIRED, Errors.REBALANCE_IN_PROGRESS, Errors.DUPLICATE_SEQUENCE_NUMBER, Errors.GROUP_ID_NOT_FOUND);
+            Errors.MEMBER_ID_REQUIRED,
+            Errors.REBALANCE_IN_PROGRESS,
+            Errors.DUPLICATE_SEQUENCE_NUMBER,
+            Errors.GROUP_ID_NOT_FOUND);
 
     /** Writes and fetches are too many for reflection. */
     void search(ApiMessage response, int bytes) {
@@ -88,11 +90,17 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
     private void note(short code, String subject, @Nullable String message) {
         Errors error = Errors.forCode(code);
         if (error.exception() instanceof RetriableException ? LASTING.contains(error) : !ROUTINE.contains(error)) {
-            refusals.add(caller, key, subject, error.name(), message == null || message.isEmpty() ? error.message() : message);
+            refusals.add(
+                    caller,
+                    key,
+                    subject,
+                    error.name(),
+                    message == null || message.isEmpty() ? error.message() : message);
         }
     }
 
     void noteThrottling(Quota quota) {
-        refusals.add(caller, key, "", "THROTTLED", "Slowed down, since the tenant was over its quota " + quota.key() + ".");
+        refusals.add(
+                caller, key, "", "THROTTLED", "Slowed down, since the tenant was over its quota " + quota.key() + ".");
     }
 }

@@ -22,7 +22,7 @@ public final class Accounts {
 
     public final RecentRefusals refusals;
 
-private final Broker broker;
+    private final Broker broker;
     private final boolean hasLogins;
     private final Tenants tenants;
     private final Executor background;
@@ -39,7 +39,7 @@ private final Broker broker;
      */
     public Accounts(Broker broker, boolean hasLogins, Executor background) {
         this.broker = broker;
-this.refusals = new RecentRefusals(broker.cluster().catalog());
+        this.refusals = new RecentRefusals(broker.cluster().catalog());
         this.hasLogins = hasLogins;
         this.tenants = broker.cluster().catalog().tenants();
         this.background = background;

@@ -231,11 +231,13 @@ public final class ConnectionAllowance {
 
     /** The quota for which such a request has to wait, if it has to. */
     public Quota quotaInDebt(ApiKeys key) {
-        return debt(own, Quota.REQUESTS) > 0 ? Quota.REQUESTS : switch (key) {
-            case PRODUCE -> Quota.BYTES_IN;
-            case FETCH, SHARE_FETCH -> Quota.BYTES_OUT;
-            default -> Quota.REQUESTS;
-        };
+        return debt(own, Quota.REQUESTS) > 0
+                ? Quota.REQUESTS
+                : switch (key) {
+                    case PRODUCE -> Quota.BYTES_IN;
+                    case FETCH, SHARE_FETCH -> Quota.BYTES_OUT;
+                    default -> Quota.REQUESTS;
+                };
     }
 
     public RecentRefusals refusals() {

@@ -1,18 +1,17 @@
 package quire.kafka.quota;
 
-import java.util.UUID;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.acl.AclOperation;
-import quire.model.metadata.Catalog;
-import quire.model.metadata.Topic;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.kafka.Caller;
 import quire.kafka.names.Namespace;
+import quire.model.metadata.Catalog;
 import quire.model.metadata.Login;
+import quire.model.metadata.Topic;
 
 /** Why this node has lately refused or held up tenants' requests, for the tenants themselves to read. Any thread may call it. */
 public final class RecentRefusals {
@@ -33,7 +32,10 @@ public final class RecentRefusals {
 
     public record Repeated(Cause cause, long count, long lastMillis) {
         public Repeated namedIn(Namespace names) {
-            return new Repeated(new Cause(cause.login, cause.request, names.toShort(cause.subject), cause.error, cause.reason), count, lastMillis);
+            return new Repeated(
+                    new Cause(cause.login, cause.request, names.toShort(cause.subject), cause.error, cause.reason),
+                    count,
+                    lastMillis);
         }
 
         public Repeated plus(Repeated other) {
@@ -54,8 +56,11 @@ public final class RecentRefusals {
 
     /** Empty unless the caller may know it. */
     public String nameOf(Uuid topicId, Caller caller) {
-        return catalog.topic(new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits())) instanceof Topic topic
-                && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name()) ? topic.name() : "";
+        return catalog.topic(new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()))
+                                instanceof Topic topic
+                        && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name())
+                ? topic.name()
+                : "";
     }
 
     /** Does nothing unless the caller is a tenant. */

@@ -1,8 +1,5 @@
 package quire.http.client;
 
-import quire.http.inventory.InventoryShare;
-import quire.kafka.quota.RecentRefusals;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -22,6 +19,7 @@ import quire.http.ApiException;
 import quire.http.Json;
 import quire.http.Response;
 import quire.http.health.StopCheck;
+import quire.http.inventory.InventoryShare;
 import quire.http.report.CatalogReport;
 import quire.http.report.ClusterReport;
 import quire.http.report.DoorReport;
@@ -31,6 +29,7 @@ import quire.http.report.PiecesReport;
 import quire.http.report.RestoreReport;
 import quire.http.report.UpgradeReport;
 import quire.http.report.VerifyReport;
+import quire.kafka.quota.RecentRefusals;
 import quire.model.metadata.Address;
 import quire.model.metadata.NodeInfo;
 
@@ -185,11 +184,14 @@ public final class ApiClient {
 
     /** @param tenant null for all */
     public InventoryShare inventory(@Nullable String tenant) throws IOException {
-        return InventoryShare.decode(call("GET", "api/node/inventory" + (tenant == null ? "" : "?tenant=" + escape(tenant))));
+        return InventoryShare.decode(
+                call("GET", "api/node/inventory" + (tenant == null ? "" : "?tenant=" + escape(tenant))));
     }
 
     public List<RecentRefusals.Repeated> refusals(String tenant, long tenantId) throws IOException {
-        return List.of(Json.read(call("GET", "api/node/refusals?tenant=" + escape(tenant) + "&id=" + tenantId), RecentRefusals.Repeated[].class));
+        return List.of(Json.read(
+                call("GET", "api/node/refusals?tenant=" + escape(tenant) + "&id=" + tenantId),
+                RecentRefusals.Repeated[].class));
     }
 
     public Holdings holdings() throws IOException {

@@ -6,19 +6,18 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
+import quire.http.ApiException;
 import quire.http.HttpAuthenticator;
 import quire.http.NodeView;
+import quire.http.Request;
+import quire.http.Response;
 import quire.http.admin.NodeSurvey;
 import quire.http.bills.UsageRoutes;
 import quire.http.client.BillQuery;
 import quire.http.report.HourlyReport;
 import quire.http.report.TenantReport;
-import quire.kafka.quota.RecentRefusals;
-
-import quire.http.Request;
-import quire.http.Response;
-import quire.http.ApiException;
 import quire.kafka.Caller;
+import quire.kafka.quota.RecentRefusals;
 
 /** What a tenant may know of itself, and an operator of any. Calls block. */
 public record AccountRoutes(NodeView node, UsageRoutes usage) {
@@ -29,19 +28,28 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
 
     public Response identity(Request request) {
         HttpAuthenticator.Pass pass = request.pass();
-        return Response.json(new Identity(pass.login() == null ? null : pass.name(), pass.caller().tenant(), !pass.caller().mayDoAnything()));
+        return Response.json(new Identity(
+                pass.login() == null ? null : pass.name(),
+                pass.caller().tenant(),
+                !pass.caller().mayDoAnything()));
     }
 
     /** It takes the rights that logins and quotas take on the Kafka port. */
     public Response describe(Request request) {
-        return Response.json(TenantReport.of(tenantOf(request, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS), node.syncedCatalog()));
+        return Response.json(TenantReport.of(
+                tenantOf(request, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS), node.syncedCatalog()));
     }
 
     /** Without the bills of earlier tenants of that name. */
     public Response bills(Request request) {
         String tenant = tenantOf(request, AclOperation.DESCRIBE_CONFIGS);
         HourlyReport report = usage.bills(BillQuery.of(request));
-        return Response.json(new HourlyReport(report.from(), report.bills().stream().filter(bill -> bill.tenant().equals(tenant)).toList(), report.gaps()));
+        return Response.json(new HourlyReport(
+                report.from(),
+                report.bills().stream()
+                        .filter(bill -> bill.tenant().equals(tenant))
+                        .toList(),
+                report.gaps()));
     }
 
     /** A restricted login sees only its own, since others' name what it may not describe. */
@@ -50,16 +58,21 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
         Caller caller = request.pass().caller();
         long id = node.broker().cluster().catalog().tenants().idOf(tenant).value();
         return Response.json(new NodeSurvey(node, Duration.ofSeconds(3))
-                .askAll(() -> node.accounts().refusals.of(tenant, id), other -> other.refusals(tenant, id))
-                .values().stream()
-                .flatMap(List::stream)
-                .filter(each -> caller.rights() == null || each.cause().login().equals(request.pass().name()))
-                .collect(Collectors.toMap(RecentRefusals.Repeated::cause, each -> each, RecentRefusals.Repeated::plus))
-                .values().stream()
-                .sorted(Comparator.comparingLong(RecentRefusals.Repeated::lastMillis).reversed())
-                .limit(REFUSALS_SHOWN)
-                .map(each -> each.namedIn(caller.namespace()))
-                .toList());
+                        .askAll(() -> node.accounts().refusals.of(tenant, id), other -> other.refusals(tenant, id))
+                        .values()
+                        .stream()
+                        .flatMap(List::stream)
+                        .filter(each -> caller.rights() == null
+                                || each.cause().login().equals(request.pass().name()))
+                        .collect(Collectors.toMap(
+                                RecentRefusals.Repeated::cause, each -> each, RecentRefusals.Repeated::plus))
+                        .values()
+                        .stream()
+                        .sorted(Comparator.comparingLong(RecentRefusals.Repeated::lastMillis)
+                                .reversed())
+                        .limit(REFUSALS_SHOWN)
+                        .map(each -> each.namedIn(caller.namespace()))
+                        .toList());
     }
 
     private static String tenantOf(Request request, AclOperation... needed) {
@@ -70,7 +83,8 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
         }
         for (AclOperation operation : needed) {
             if (!caller.mayOnCluster(operation)) {
-                throw new ApiException(ApiException.FORBIDDEN, "no ACL allows this login " + operation + " on the cluster");
+                throw new ApiException(
+                        ApiException.FORBIDDEN, "no ACL allows this login " + operation + " on the cluster");
             }
         }
         return tenant;

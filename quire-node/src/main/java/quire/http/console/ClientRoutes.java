@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import quire.admin.Answers;
@@ -22,22 +23,20 @@ import quire.admin.QueueReport;
 import quire.admin.ReadLimits;
 import quire.admin.Redrive;
 import quire.admin.TopicDetails;
+import quire.http.ApiException;
 import quire.http.NodeView;
+import quire.http.Request;
+import quire.http.Response;
 import quire.http.admin.PieceSurvey;
 import quire.http.health.ClusterSurvey;
 import quire.http.inventory.Inventory;
 import quire.http.inventory.SharedAnswer;
 import quire.http.report.NodeStatusReport;
 import quire.input.InputException;
+import quire.kafka.Caller;
 import quire.kafka.acl.LoginRights;
 import quire.model.metadata.Topic;
 
-import quire.http.Request;
-import quire.http.Response;
-import quire.http.ApiException;
-import quire.kafka.Caller;
-
-import org.apache.kafka.common.errors.AuthorizationException;
 /** The URLs about one topic, group or queue. They do what the command line does, with the caller's login. Calls block. */
 public final class ClientRoutes {
     private static final Duration SEARCH_TIME = Duration.ofSeconds(8);
@@ -54,9 +53,21 @@ public final class ClientRoutes {
 
     record TopicView(String name, SortedMap<String, String> settings, Page<TopicDetails.Partition> list) {}
 
-    record GroupView(String name, String protocol, String state, long lag, List<GroupDetails.Member> members, List<String> topics, Page<GroupDetails.Partition> list) {}
+    record GroupView(
+            String name,
+            String protocol,
+            String state,
+            long lag,
+            List<GroupDetails.Member> members,
+            List<String> topics,
+            Page<GroupDetails.Partition> list) {}
 
-    record QueueView(String name, int workers, QueueReport.Counts total, @Nullable String deadLetterTopic, Page<QueueReport.OfPartition> list) {}
+    record QueueView(
+            String name,
+            int workers,
+            QueueReport.Counts total,
+            @Nullable String deadLetterTopic,
+            Page<QueueReport.OfPartition> list) {}
 
     private final NodeView node;
     private final SharedAnswer<Inventory> everything;
@@ -66,10 +77,12 @@ public final class ClientRoutes {
     public ClientRoutes(NodeView node, SharedAnswer<Inventory> everything) {
         this.node = node;
         this.everything = everything;
-        this.publicCertificates = new SharedAnswer<>(Duration.ofSeconds(5), () -> ClusterSurvey.askAll(node, false, false).values().stream()
-                .map(NodeStatusReport::publicCertificate)
-                .filter(Objects::nonNull)
-                .collect(Collectors.joining()));
+        this.publicCertificates = new SharedAnswer<>(
+                Duration.ofSeconds(5),
+                () -> ClusterSurvey.askAll(node, false, false).values().stream()
+                        .map(NodeStatusReport::publicCertificate)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.joining()));
     }
 
     public Response topic(Request request) {
@@ -78,9 +91,15 @@ public final class ClientRoutes {
         Topic known = caller.see(node.syncedCatalog().topic(caller.namespace().toFull(name)));
         int page = Page.numberIn(request, known == null ? 0 : known.partitionCount());
         return asCaller(request, (admin, _) -> {
-            TopicDetails topic = TopicDetails.fetch(admin, name, index -> index / Page.SIZE == page - 1,
-                    () -> caller.isUnrestricted() && known != null ? new PieceSurvey(node).ofCluster(known).partitions() : List.of());
-            return new TopicView(name, topic.settings(), new Page<>(topic.partitions(), topic.partitionCount(), page, Page.SIZE));
+            TopicDetails topic = TopicDetails.fetch(
+                    admin,
+                    name,
+                    index -> index / Page.SIZE == page - 1,
+                    () -> caller.isUnrestricted() && known != null
+                            ? new PieceSurvey(node).ofCluster(known).partitions()
+                            : List.of());
+            return new TopicView(
+                    name, topic.settings(), new Page<>(topic.partitions(), topic.partitionCount(), page, Page.SIZE));
         });
     }
 
@@ -89,22 +108,38 @@ public final class ClientRoutes {
         if (text.length() > LONGEST_SEARCH_TEXT) {
             throw new InputException("the text to find may have " + LONGEST_SEARCH_TEXT + " characters at most");
         }
-        return reading(request, (admin, clients) -> new MessageSearch(request.text("from", "end"), text, ReadLimits.inANode(SEARCH_TIME))
-                .run(admin, clients, request.text("name"), request.numbers("partition")));
+        return reading(
+                request,
+                (admin, clients) -> new MessageSearch(
+                                request.text("from", "end"), text, ReadLimits.inANode(SEARCH_TIME))
+                        .run(admin, clients, request.text("name"), request.numbers("partition")));
     }
 
     public Response group(Request request) {
         return asCaller(request, (admin, _) -> {
             GroupDetails group = GroupDetails.fetch(admin, request.text("name"));
-            return new GroupView(group.group(), group.protocol(), group.state(), group.lag(), group.members(),
-                    group.partitions().stream().map(GroupDetails.Partition::topic).distinct().toList(),
+            return new GroupView(
+                    group.group(),
+                    group.protocol(),
+                    group.state(),
+                    group.lag(),
+                    group.members(),
+                    group.partitions().stream()
+                            .map(GroupDetails.Partition::topic)
+                            .distinct()
+                            .toList(),
                     Page.of(request, group.partitions(), Comparator.comparing(GroupDetails.Partition::topic)));
         });
     }
 
     public Response seek(Request request) {
-        var seek = new GroupSeek(request.text("name"), request.text("to"), request.parameters().getOrDefault("topic", List.of()),
-                request.numbers("partition"), request.flag("back-only"), request.flag("dry-run"));
+        var seek = new GroupSeek(
+                request.text("name"),
+                request.text("to"),
+                request.parameters().getOrDefault("topic", List.of()),
+                request.numbers("partition"),
+                request.flag("back-only"),
+                request.flag("dry-run"));
         return asCaller(request, (admin, _) -> {
             List<GroupSeek.Move> moves = seek.run(admin);
             noteChange(request, "SeekGroup " + seek.group() + " to " + seek.place());
@@ -116,10 +151,19 @@ public final class ClientRoutes {
         return asCaller(request, (admin, clients) -> {
             QueueReport queue = QueueReport.fetch(admin, clients, request.text("name"));
             Caller caller = request.pass().caller();
-            boolean seesSettings = caller.mayOnGroup(AclOperation.DESCRIBE_CONFIGS, caller.namespace().toFull(queue.group()));
-            return new QueueView(queue.group(), queue.workers(), queue.total(), seesSettings ? Redrive.deadLetterTopic(admin, queue.group()) : null,
-                    Page.of(request, queue.partitions(), Comparator.comparing((QueueReport.OfPartition each) -> each.problem().isEmpty())
-                            .thenComparingLong(each -> -each.counts().waiting())));
+            boolean seesSettings = caller.mayOnGroup(
+                    AclOperation.DESCRIBE_CONFIGS, caller.namespace().toFull(queue.group()));
+            return new QueueView(
+                    queue.group(),
+                    queue.workers(),
+                    queue.total(),
+                    seesSettings ? Redrive.deadLetterTopic(admin, queue.group()) : null,
+                    Page.of(
+                            request,
+                            queue.partitions(),
+                            Comparator.comparing((QueueReport.OfPartition each) ->
+                                            each.problem().isEmpty())
+                                    .thenComparingLong(each -> -each.counts().waiting())));
         });
     }
 
@@ -127,7 +171,8 @@ public final class ClientRoutes {
         String name = request.text("name");
         long most = request.has("count") ? request.longNumber("count") : Long.MAX_VALUE;
         return reading(request, (admin, clients) -> {
-            Redrive.Result result = new Redrive(name, most, request.flag("dry-run"), ReadLimits.inANode(REDRIVE_TIME)).run(admin, clients);
+            Redrive.Result result = new Redrive(name, most, request.flag("dry-run"), ReadLimits.inANode(REDRIVE_TIME))
+                    .run(admin, clients);
             noteChange(request, "Redrive " + result.redriven() + " of " + name);
             return result;
         });
@@ -146,7 +191,8 @@ public final class ClientRoutes {
     private Response reading(Request request, Work work) {
         return asCaller(request, (admin, clients) -> {
             if (!readers.tryAcquire(SEARCH_TIME.toSeconds(), TimeUnit.SECONDS)) {
-                throw new ApiException(ApiException.UNAVAILABLE, "too many are reading messages through this node; try again");
+                throw new ApiException(
+                        ApiException.UNAVAILABLE, "too many are reading messages through this node; try again");
             }
             try {
                 return work.run(admin, clients);
@@ -162,9 +208,11 @@ public final class ClientRoutes {
         }
         if (request.pass().caller().rights() instanceof LoginRights rights && rights.dependOnAddress()) {
             // The Kafka port would judge it by this node's address.
-            throw new ApiException(ApiException.FORBIDDEN, "this login has ACLs that name hosts, so the console shows it only lists");
+            throw new ApiException(
+                    ApiException.FORBIDDEN, "this login has ACLs that name hosts, so the console shows it only lists");
         }
-        var clients = new LoginClients(node, request.pass(), () -> publicCertificates.get().join().value());
+        var clients = new LoginClients(
+                node, request.pass(), () -> publicCertificates.get().join().value());
         Admin admin = clients.admin();
         try {
             return Response.json(work.run(admin, clients));
@@ -175,7 +223,9 @@ public final class ClientRoutes {
                 case RetriableException _ -> ApiException.UNAVAILABLE;
                 default -> ApiException.CONFLICT;
             };
-            throw new ApiException(status, Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()));
+            throw new ApiException(
+                    status,
+                    Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new ApiException(ApiException.UNAVAILABLE, "the node is stopping");

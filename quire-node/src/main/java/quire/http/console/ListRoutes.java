@@ -3,13 +3,12 @@ package quire.http.console;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import quire.http.ApiException;
 import quire.http.NodeView;
-import quire.http.inventory.Inventory;
-import quire.http.inventory.SharedAnswer;
-
 import quire.http.Request;
 import quire.http.Response;
-import quire.http.ApiException;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.SharedAnswer;
 import quire.kafka.Caller;
 
 /** Lists with sizes and lag, and the search by name. Calls block. */
@@ -41,9 +40,11 @@ public record ListRoutes(NodeView node, SharedAnswer<Inventory> everything) {
         String text = request.text("q", "");
         String topic = request.text("topic", "");
         List<R> rows = rowsOf.apply(inventory).stream()
-                .filter(row -> row.name().contains(text) && (topic.isEmpty() || row.topics().contains(topic)))
+                .filter(row -> row.name().contains(text)
+                        && (topic.isEmpty() || row.topics().contains(topic)))
                 .toList();
-        return Response.json(new Listing(Page.of(request, rows, Comparator.comparing(row -> row.name())), inventory.complete()));
+        return Response.json(
+                new Listing(Page.of(request, rows, Comparator.comparing(row -> row.name())), inventory.complete()));
     }
 
     /** Names begin with their tenant, so for an operator "acme." finds that tenant with its topics and groups. */
@@ -54,14 +55,20 @@ public record ListRoutes(NodeView node, SharedAnswer<Inventory> everything) {
             throw new ApiException(ApiException.UNAVAILABLE, "not every node listed its groups");
         }
         List<Inventory.TenantRow> tenants = request.pass().caller().isUnrestricted() ? tenantsOf(inventory) : List.of();
-        return Response.json(new Matches(best(tenants, text, "."), best(inventory.topics(), text, ""), best(inventory.groups(), text, ""), best(inventory.queues(), text, "")));
+        return Response.json(new Matches(
+                best(tenants, text, "."),
+                best(inventory.topics(), text, ""),
+                best(inventory.groups(), text, ""),
+                best(inventory.queues(), text, "")));
     }
 
     private static List<String> best(List<? extends Inventory.Row> rows, String text, String suffix) {
         return rows.stream()
                 .map(Inventory.Row::name)
                 .filter(name -> name.concat(suffix).contains(text))
-                .sorted(Comparator.comparingInt((String name) -> name.concat(suffix).indexOf(text)).thenComparing(name -> name))
+                .sorted(Comparator.comparingInt(
+                                (String name) -> name.concat(suffix).indexOf(text))
+                        .thenComparing(name -> name))
                 .limit(MATCHES_SHOWN)
                 .toList();
     }

@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import quire.admin.ClientFactory;
+import quire.http.ApiException;
 import quire.http.HttpAuthenticator;
 import quire.http.NodeView;
 import quire.model.metadata.NodeInfo;
 import quire.security.Tls;
 
-import quire.http.ApiException;
 /** Kafka clients that log in as whoever has made an HTTP request, and last for that request. */
 final class LoginClients extends ClientFactory {
     private static final int TIMEOUT_MILLIS = 10_000;
@@ -27,8 +27,21 @@ final class LoginClients extends ClientFactory {
         if (nodes.isEmpty()) {
             throw new ApiException(ApiException.UNAVAILABLE, "this node hasn't heard from a controller yet");
         }
-        own.putAll(Map.of("bootstrap.servers", nodes, "client.id", "quire-console", "metric.reporters", "", "enable.metrics.push", false,
-                "request.timeout.ms", TIMEOUT_MILLIS / 2, "default.api.timeout.ms", TIMEOUT_MILLIS, "delivery.timeout.ms", 2 * TIMEOUT_MILLIS));
+        own.putAll(Map.of(
+                "bootstrap.servers",
+                nodes,
+                "client.id",
+                "quire-console",
+                "metric.reporters",
+                "",
+                "enable.metrics.push",
+                false,
+                "request.timeout.ms",
+                TIMEOUT_MILLIS / 2,
+                "default.api.timeout.ms",
+                TIMEOUT_MILLIS,
+                "delivery.timeout.ms",
+                2 * TIMEOUT_MILLIS));
         if (node.tls() instanceof Tls tls) {
             own.putAll(Objects.requireNonNull(pass.login()).forJava());
             own.put("ssl.truststore.type", "PEM");

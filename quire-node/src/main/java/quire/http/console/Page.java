@@ -1,17 +1,14 @@
 package quire.http.console;
 
+import java.lang.reflect.RecordComponent;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-
-import quire.http.Request;
-import quire.http.Response;
 import quire.http.ApiException;
-import quire.kafka.Caller;
+import quire.http.Request;
 
-import java.lang.reflect.RecordComponent;
 /**
  * Some rows of a long list.
  *
@@ -33,7 +30,8 @@ record Page<R extends Record>(List<R> rows, int total, int page, int pageSize) {
         Function<R, Keyed<R>> keyed = sort.isEmpty() || all.isEmpty()
                 ? row -> new Keyed<>(row, 0, "")
                 : keyedBy(all.getFirst().getClass(), sort.replaceFirst("^-", ""));
-        Comparator<Keyed<R>> order = Comparator.<Keyed<R>>comparingLong(Keyed::number).thenComparing(Keyed::text);
+        Comparator<Keyed<R>> order =
+                Comparator.<Keyed<R>>comparingLong(Keyed::number).thenComparing(Keyed::text);
         List<R> rows = all.stream()
                 .map(keyed)
                 .sorted((sort.startsWith("-") ? order.reversed() : order).thenComparing(Keyed::row, ties))
@@ -53,11 +51,14 @@ record Page<R extends Record>(List<R> rows, int total, int page, int pageSize) {
         RecordComponent field = Stream.of(type.getRecordComponents())
                 .filter(each -> each.getName().equals(name))
                 .findAny()
-                .orElseThrow(() -> new ApiException(ApiException.BAD_REQUEST, "the rows have no field " + name + " to sort by"));
+                .orElseThrow(() ->
+                        new ApiException(ApiException.BAD_REQUEST, "the rows have no field " + name + " to sort by"));
         return row -> {
             try {
                 Object value = field.getAccessor().invoke(row);
-                return value instanceof Number number ? new Keyed<>(row, number.longValue(), "") : new Keyed<>(row, -1, Objects.toString(value, ""));
+                return value instanceof Number number
+                        ? new Keyed<>(row, number.longValue(), "")
+                        : new Keyed<>(row, -1, Objects.toString(value, ""));
             } catch (ReflectiveOperationException e) {
                 throw new LinkageError(type + " must be public", e);
             }

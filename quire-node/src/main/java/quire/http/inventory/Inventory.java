@@ -7,15 +7,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.http.NodeView;
 import quire.http.admin.NodeSurvey;
+import quire.kafka.Caller;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
-
-import quire.http.Request;
-import quire.http.Response;
-import quire.http.ApiException;
-import quire.kafka.Caller;
 
 /**
  * What one caller may see, under the names that it uses.
@@ -23,7 +19,8 @@ import quire.kafka.Caller;
  * @param hasAllNames false if some journal has no leader or didn't answer, so that groups may be missing
  * @param complete false then too, and if a partition is moving, so that numbers may be too low
  */
-public record Inventory(List<TopicRow> topics, List<GroupRow> groups, List<QueueRow> queues, boolean hasAllNames, boolean complete) {
+public record Inventory(
+        List<TopicRow> topics, List<GroupRow> groups, List<QueueRow> queues, boolean hasAllNames, boolean complete) {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     public interface Row {
@@ -39,28 +36,44 @@ public record Inventory(List<TopicRow> topics, List<GroupRow> groups, List<Queue
     public record TopicRow(String name, int partitions, long messages, long bytes) implements Row {}
 
     /** @param lag in the partitions where it has committed */
-    public record GroupRow(String name, String state, String protocol, int members, long lag, List<String> topics) implements Row {}
+    public record GroupRow(String name, String state, String protocol, int members, long lag, List<String> topics)
+            implements Row {}
 
-    public record QueueRow(String name, int workers, long waiting, long inFlight, long delayed, long dead, List<String> topics) implements Row {}
+    public record QueueRow(
+            String name, int workers, long waiting, long inFlight, long delayed, long dead, List<String> topics)
+            implements Row {}
 
-    public record TenantRow(String name, long topicCount, long partitions, long bytes, long groups, long lag) implements Row {
+    public record TenantRow(String name, long topicCount, long partitions, long bytes, long groups, long lag)
+            implements Row {
         TenantRow plus(TenantRow other) {
-            return new TenantRow(name, topicCount + other.topicCount, partitions + other.partitions, bytes + other.bytes, groups + other.groups, lag + other.lag);
+            return new TenantRow(
+                    name,
+                    topicCount + other.topicCount,
+                    partitions + other.partitions,
+                    bytes + other.bytes,
+                    groups + other.groups,
+                    lag + other.lag);
         }
     }
 
     /** Blocks while it asks all nodes. The tenant is null for all. */
     public static Inventory take(NodeView node, @Nullable String tenant, Caller caller) {
         Catalog catalog = node.syncedCatalog();
-        var shares = new NodeSurvey(node, PATIENCE).askAll(() -> InventoryShare.of(node, tenant), other -> other.inventory(tenant));
-        return new InventoryJoin(catalog, caller, shares.values()).inventory(tenant, node.broker().cluster().topology().journals().size());
+        var shares = new NodeSurvey(node, PATIENCE)
+                .askAll(() -> InventoryShare.of(node, tenant), other -> other.inventory(tenant));
+        return new InventoryJoin(catalog, caller, shares.values())
+                .inventory(tenant, node.broker().cluster().topology().journals().size());
     }
 
     /** For an inventory with full names. */
     public List<TenantRow> tenants(Tenants known) {
         return List.copyOf(Stream.of(
-                        known.all().stream().filter(each -> !each.name().equals(Tenant.DEFAULTS)).map(each -> new TenantRow(each.name(), 0, 0, 0, 0, 0)),
-                        topics.stream().map(each -> new TenantRow(Topic.tenantOf(each.name), 1, each.partitions, each.bytes, 0, 0)),
+                        known.all().stream()
+                                .filter(each -> !each.name().equals(Tenant.DEFAULTS))
+                                .map(each -> new TenantRow(each.name(), 0, 0, 0, 0, 0)),
+                        topics.stream()
+                                .map(each ->
+                                        new TenantRow(Topic.tenantOf(each.name), 1, each.partitions, each.bytes, 0, 0)),
                         groups.stream().map(each -> new TenantRow(Topic.tenantOf(each.name), 0, 0, 0, 1, each.lag)),
                         queues.stream().map(each -> new TenantRow(Topic.tenantOf(each.name), 0, 0, 0, 1, each.waiting)))
                 .flatMap(rows -> rows)

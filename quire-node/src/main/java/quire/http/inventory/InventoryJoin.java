@@ -1,5 +1,6 @@
 package quire.http.inventory;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,15 +16,10 @@ import org.jspecify.annotations.Nullable;
 import quire.admin.QueueReport;
 import quire.feature.queues.QueueStatus;
 import quire.groups.coordinator.GroupSummary;
+import quire.kafka.Caller;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
-import quire.http.Request;
-import quire.http.Response;
-import quire.http.ApiException;
-import quire.kafka.Caller;
-
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 /** Joins nodes' shares, and leaves out what the caller may not describe. What two nodes report during a handover counts once. */
 final class InventoryJoin {
     private final Catalog catalog;
@@ -41,7 +37,10 @@ final class InventoryJoin {
             journals.addAll(share.journals());
             share.partitions().forEach(span -> spans.put(span.partitionId(), span));
             share.groups().forEach(group -> groups.put(group.name(), group));
-            share.queues().forEach(queue -> queuesByGroup.computeIfAbsent(queue.getKey(), _ -> new HashMap<>()).put(queue.getValue().partitionId(), queue.getValue()));
+            share.queues()
+                    .forEach(queue -> queuesByGroup
+                            .computeIfAbsent(queue.getKey(), _ -> new HashMap<>())
+                            .put(queue.getValue().partitionId(), queue.getValue()));
         }
         groups.keySet().removeIf(name -> !caller.mayOnGroup(AclOperation.DESCRIBE, name));
     }
@@ -53,10 +52,16 @@ final class InventoryJoin {
                 .toList();
         return new Inventory(
                 topics,
-                groups.values().stream().filter(group -> !group.isQueue()).map(this::groupRow).toList(),
-                groups.values().stream().filter(GroupSummary::isQueue).map(this::queueRow).toList(),
+                groups.values().stream()
+                        .filter(group -> !group.isQueue())
+                        .map(this::groupRow)
+                        .toList(),
+                groups.values().stream()
+                        .filter(GroupSummary::isQueue)
+                        .map(this::queueRow)
+                        .toList(),
                 journals.size() >= journalCount,
-journals.size() >= journalCount && !lacksAPartition);
+                journals.size() >= journalCount && !lacksAPartition);
     }
 
     private Inventory.TopicRow topicRow(Topic topic) {
@@ -70,7 +75,8 @@ journals.size() >= journalCount && !lacksAPartition);
                 lacksAPartition |= catalog.routeOf(topic, index).hasMoved();
             }
         }
-        return new Inventory.TopicRow(caller.namespace().toShort(topic.name()), topic.partitionCount(), messages, bytes);
+        return new Inventory.TopicRow(
+                caller.namespace().toShort(topic.name()), topic.partitionCount(), messages, bytes);
     }
 
     private Inventory.GroupRow groupRow(GroupSummary group) {
@@ -79,10 +85,18 @@ journals.size() >= journalCount && !lacksAPartition);
         for (var committed : group.offsets().long2LongEntrySet()) {
             if (visibleTopicOf(committed.getLongKey()) instanceof String topic) {
                 topics.add(topic);
-                lag += spans.get(committed.getLongKey()) instanceof InventoryShare.Span span ? span.messagesFrom(committed.getLongValue()) : 0;
+                lag += spans.get(committed.getLongKey()) instanceof InventoryShare.Span span
+                        ? span.messagesFrom(committed.getLongValue())
+                        : 0;
             }
         }
-        return new Inventory.GroupRow(caller.namespace().toShort(group.name()), group.state(), group.protocol(), group.members(), lag, List.copyOf(topics));
+        return new Inventory.GroupRow(
+                caller.namespace().toShort(group.name()),
+                group.state(),
+                group.protocol(),
+                group.members(),
+                lag,
+                List.copyOf(topics));
     }
 
     private Inventory.QueueRow queueRow(GroupSummary group) {
@@ -95,12 +109,19 @@ journals.size() >= journalCount && !lacksAPartition);
             }
         });
         QueueReport.Counts counts = QueueReport.Counts.of(visible);
-        return new Inventory.QueueRow(caller.namespace().toShort(group.name()), group.members(), counts.waiting(), counts.inFlight(),
-                counts.delayed(), counts.dead(), List.copyOf(topics));
+        return new Inventory.QueueRow(
+                caller.namespace().toShort(group.name()),
+                group.members(),
+                counts.waiting(),
+                counts.inFlight(),
+                counts.delayed(),
+                counts.dead(),
+                List.copyOf(topics));
     }
 
     private @Nullable String visibleTopicOf(long partitionId) {
-        return catalog.topicOfPartition(partitionId) instanceof Topic topic && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name())
+        return catalog.topicOfPartition(partitionId) instanceof Topic topic
+                        && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name())
                 ? caller.namespace().toShort(topic.name())
                 : null;
     }

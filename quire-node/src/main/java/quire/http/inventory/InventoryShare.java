@@ -16,6 +16,7 @@ import quire.feature.queues.QueueService;
 import quire.feature.queues.QueueStatus;
 import quire.groups.coordinator.GroupSummary;
 import quire.http.NodeView;
+import quire.kafka.Caller;
 import quire.model.OffsetGaps;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -25,17 +26,16 @@ import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 
-import quire.http.Request;
-import quire.http.Response;
-import quire.http.ApiException;
-import quire.kafka.Caller;
-
 /**
  * What one node leads. Partitions that were never written are left out, unless they have moved.
  *
  * @param journals those for which it speaks
  */
-public record InventoryShare(List<Integer> journals, List<Span> partitions, List<GroupSummary> groups, List<Map.Entry<String, QueueStatus>> queues) {
+public record InventoryShare(
+        List<Integer> journals,
+        List<Span> partitions,
+        List<GroupSummary> groups,
+        List<Map.Entry<String, QueueStatus>> queues) {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final int QUEUES_IN_ONE_TURN = 500;
 
@@ -59,14 +59,22 @@ public record InventoryShare(List<Integer> journals, List<Span> partitions, List
         Catalog catalog = node.syncedCatalog();
         Map<Integer, LedJournal> led = new HashMap<>();
         node.broker().cluster().topology().journals().forEach(row -> led.computeIfAbsent(row.id(), node.broker()::led));
-        var share = new InventoryShare(new ArrayList<>(led.keySet()), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        var share = new InventoryShare(
+                new ArrayList<>(led.keySet()), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         List<Route> written = new ArrayList<>();
         for (Topic topic : topicsOf(catalog, tenant)) {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 Route route = catalog.routeOf(topic, index);
                 long id = route.pieceId();
-                if (led.get(route.journal()) instanceof LedJournal journal && journal.serves(route) && (route.hasMoved() || journal.nextOffset(id) > 0)) {
-                    share.partitions.add(new Span(route.partitionId(), journal.startOffset(id), journal.nextOffset(id), journal.retainedBytes(id), journal.gaps(id)));
+                if (led.get(route.journal()) instanceof LedJournal journal
+                        && journal.serves(route)
+                        && (route.hasMoved() || journal.nextOffset(id) > 0)) {
+                    share.partitions.add(new Span(
+                            route.partitionId(),
+                            journal.startOffset(id),
+                            journal.nextOffset(id),
+                            journal.retainedBytes(id),
+                            journal.gaps(id)));
                     written.add(route);
                 }
             }
@@ -74,8 +82,10 @@ public record InventoryShare(List<Integer> journals, List<Span> partitions, List
         if (catalog.topic(Topic.GROUPS) instanceof Topic shards) {
             try {
                 share.addGroups(node, shards, tenant);
-                written.stream().gather(Gatherers.windowFixed(QUEUES_IN_ONE_TURN))
-                        .forEach(some -> share.queues.addAll(await(node.broker().service(QueueService.class).describeAll(some))));
+                written.stream()
+                        .gather(Gatherers.windowFixed(QUEUES_IN_ONE_TURN))
+                        .forEach(some -> share.queues.addAll(
+                                await(node.broker().service(QueueService.class).describeAll(some))));
             } catch (CompletionException _) {
                 // What it has is still worth showing, as incomplete.
                 share.journals.clear();
@@ -85,13 +95,19 @@ public record InventoryShare(List<Integer> journals, List<Span> partitions, List
     }
 
     static List<Topic> topicsOf(Catalog catalog, @Nullable String tenant) {
-        return (tenant == null ? catalog.topics() : catalog.topicsOf(tenant)).stream().filter(topic -> !topic.name().equals(Topic.GROUPS)).toList();
+        return (tenant == null ? catalog.topics() : catalog.topicsOf(tenant))
+                .stream().filter(topic -> !topic.name().equals(Topic.GROUPS)).toList();
     }
 
     private void addGroups(NodeView node, Topic shards, @Nullable String tenant) {
         Tenants tenants = node.broker().cluster().catalog().tenants();
-        Caller caller = tenant != null && tenants.named(tenant) instanceof Tenant row ? Caller.wholeTenant(row, tenants) : Caller.ANYONE;
-        IntStream.range(0, shards.partitionCount()).map(shards::birthJournal).distinct().filter(journals::contains)
+        Caller caller = tenant != null && tenants.named(tenant) instanceof Tenant row
+                ? Caller.wholeTenant(row, tenants)
+                : Caller.ANYONE;
+        IntStream.range(0, shards.partitionCount())
+                .map(shards::birthJournal)
+                .distinct()
+                .filter(journals::contains)
                 .forEach(journal -> groups.addAll(await(node.groupsIn(journal, caller))));
         groups.removeIf(group -> tenant != null && !Topic.tenantOf(group.name()).equals(tenant));
     }
@@ -105,13 +121,17 @@ public record InventoryShare(List<Integer> journals, List<Span> partitions, List
                 .list(journals, (journal, out) -> out.int32(journal))
                 .structs(partitions, Span::write)
                 .structs(groups, GroupSummary::write)
-                .structs(queues, (queue, out) -> out.string(queue.getKey()).struct(queue.getValue(), QueueStatus::write))
+                .structs(
+                        queues, (queue, out) -> out.string(queue.getKey()).struct(queue.getValue(), QueueStatus::write))
                 .toArray();
     }
 
     public static InventoryShare decode(byte[] encoded) {
         var in = new ByteReader(encoded);
-        return new InventoryShare(in.list(ByteReader::int32), in.structs(Span::read), in.structs(GroupSummary::read),
+        return new InventoryShare(
+                in.list(ByteReader::int32),
+                in.structs(Span::read),
+                in.structs(GroupSummary::read),
                 in.structs(each -> Map.entry(each.string(), each.struct(QueueStatus::read))));
     }
 }

@@ -39,7 +39,9 @@ public final class SharedAnswer<T> {
 
     /** The same if it comes in time, and otherwise an earlier answer, if there is one that is not too old. */
     public Optional<Timed<T>> getWithin(Duration patience, Duration oldest) {
-        get().exceptionally(_ -> null).completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS).join();
+        get().exceptionally(_ -> null)
+                .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         return Optional.ofNullable(lastGood).filter(answer -> answer.age().compareTo(oldest) < 0);
     }
 
@@ -58,7 +60,8 @@ public final class SharedAnswer<T> {
     }
 
     private boolean isStale(Timed<T> answer) {
-        long restNanos = Math.clamp(REST_FACTOR * (answer.endNanos - answer.startNanos), shortestRest.toNanos(), LONGEST_REST_NANOS);
+        long restNanos = Math.clamp(
+                REST_FACTOR * (answer.endNanos - answer.startNanos), shortestRest.toNanos(), LONGEST_REST_NANOS);
         return System.nanoTime() - answer.endNanos > restNanos;
     }
 }

@@ -23,27 +23,60 @@ final class LagMetrics {
     static void write(NodeView node, SharedAnswer<Inventory> inventory, Scrape out) {
         ClusterState cluster = node.broker().cluster();
         // The last, since the first are usually the controllers.
-        int speaker = cluster.topology().nodes().values().stream().filter(NodeInfo::isRunning).mapToInt(NodeInfo::id).max().orElse(-1);
+        int speaker = cluster.topology().nodes().values().stream()
+                .filter(NodeInfo::isRunning)
+                .mapToInt(NodeInfo::id)
+                .max()
+                .orElse(-1);
         if (speaker == node.broker().nodeId()) {
-            inventory.getWithin(PATIENCE, OLDEST).ifPresent(answer -> write(answer, cluster.catalog().tenants(), out));
+            inventory
+                    .getWithin(PATIENCE, OLDEST)
+                    .ifPresent(answer -> write(answer, cluster.catalog().tenants(), out));
         }
     }
 
     private static void write(SharedAnswer.Timed<Inventory> answer, Tenants tenants, Scrape out) {
         Inventory all = answer.value();
-        out.gauge("quire.lag.age.seconds", answer.age().toMillis() / 1e3, "How long ago lags and tenants' sizes were measured.");
+        out.gauge(
+                "quire.lag.age.seconds",
+                answer.age().toMillis() / 1e3,
+                "How long ago lags and tenants' sizes were measured.");
         out.flag("quire.lag.complete", all.complete(), "0 if some partitions or groups were missing from that.");
-        out.gauge("quire.cluster.lag.messages", all.groups().stream().mapToLong(Inventory.GroupRow::lag).sum(), "The lag of all consumer groups together.");
-        out.gauge("quire.cluster.waiting.messages", all.queues().stream().mapToLong(Inventory.QueueRow::waiting).sum(), "Waiting in all queues together.");
-        largest(all.groups(), Inventory.GroupRow::lag).forEach(row ->
-                out.gauge("quire.group.lag.messages", row.lag(), "Retained and not committed, for the 20 groups that lag most.", "group", row.name()));
-        largest(all.queues(), Inventory.QueueRow::waiting).forEach(row ->
-                out.gauge("quire.queue.waiting.messages", row.waiting(), "Ready for a worker, for the 20 share groups with the most.", "group", row.name()));
-        largest(all.tenants(tenants), Inventory.TenantRow::bytes).forEach(row ->
-                out.gauge("quire.tenant.stored.bytes", row.bytes(), "Without replicas, for the 20 tenants that store most.", "tenant", row.name()));
+        out.gauge(
+                "quire.cluster.lag.messages",
+                all.groups().stream().mapToLong(Inventory.GroupRow::lag).sum(),
+                "The lag of all consumer groups together.");
+        out.gauge(
+                "quire.cluster.waiting.messages",
+                all.queues().stream().mapToLong(Inventory.QueueRow::waiting).sum(),
+                "Waiting in all queues together.");
+        largest(all.groups(), Inventory.GroupRow::lag)
+                .forEach(row -> out.gauge(
+                        "quire.group.lag.messages",
+                        row.lag(),
+                        "Retained and not committed, for the 20 groups that lag most.",
+                        "group",
+                        row.name()));
+        largest(all.queues(), Inventory.QueueRow::waiting)
+                .forEach(row -> out.gauge(
+                        "quire.queue.waiting.messages",
+                        row.waiting(),
+                        "Ready for a worker, for the 20 share groups with the most.",
+                        "group",
+                        row.name()));
+        largest(all.tenants(tenants), Inventory.TenantRow::bytes)
+                .forEach(row -> out.gauge(
+                        "quire.tenant.stored.bytes",
+                        row.bytes(),
+                        "Without replicas, for the 20 tenants that store most.",
+                        "tenant",
+                        row.name()));
     }
 
     private static <R> Stream<R> largest(List<R> rows, ToLongFunction<R> size) {
-        return rows.stream().filter(row -> size.applyAsLong(row) > 0).sorted(Comparator.comparingLong(size).reversed()).limit(SHOWN);
+        return rows.stream()
+                .filter(row -> size.applyAsLong(row) > 0)
+                .sorted(Comparator.comparingLong(size).reversed())
+                .limit(SHOWN);
     }
 }

@@ -1,10 +1,5 @@
 package quire.http.metrics;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import quire.http.inventory.Inventory;
-import quire.http.inventory.SharedAnswer;
-
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -12,8 +7,10 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.ReplicaStatus;
@@ -24,6 +21,8 @@ import quire.groups.limits.GroupStats;
 import quire.http.NodeView;
 import quire.http.Response;
 import quire.http.admin.BucketRoutes;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.SharedAnswer;
 import quire.http.report.ClusterReport;
 import quire.http.report.NodeStatusReport;
 import quire.kafka.KafkaStats;
@@ -62,8 +61,8 @@ public final class Metrics {
         // Zeroes from a starting node would pass for an empty, healthy cluster.
         if (cluster.version() > 0) {
             metrics.cluster(cluster);
-metrics.zones(cluster.topology());
-LagMetrics.write(node, inventory, metrics.out);
+            metrics.zones(cluster.topology());
+            LagMetrics.write(node, inventory, metrics.out);
             metrics.condition(cluster.topology().conditionOf(report.id()));
         }
         if (node.tls() instanceof Tls tls) {
@@ -249,17 +248,27 @@ LagMetrics.write(node, inventory, metrics.out);
     private void zones(Topology topology) {
         topology.nodes().values().stream()
                 .filter(node -> !node.rack().isEmpty() && node.duty() != NodeInfo.Duty.DECOMMISSION)
-                .collect(Collectors.groupingBy(NodeInfo::rack, Collectors.filtering(NodeInfo::isRunning, Collectors.counting())))
-                .forEach((zone, running) -> out.gauge("quire.zone.running.nodes", running, "By the setting `rack`.", "zone", zone));
+                .collect(Collectors.groupingBy(
+                        NodeInfo::rack, Collectors.filtering(NodeInfo::isRunning, Collectors.counting())))
+                .forEach((zone, running) ->
+                        out.gauge("quire.zone.running.nodes", running, "By the setting `rack`.", "zone", zone));
         long atRisk = topology.journals().stream()
-                .filter(row -> healthOf(row, topology) == ClusterReport.Health.HEALTHY && dependsOnOneZone(row, topology))
+                .filter(row ->
+                        healthOf(row, topology) == ClusterReport.Health.HEALTHY && dependsOnOneZone(row, topology))
                 .count();
-        out.gauge("quire.zone.dependent.journals", atRisk, "Journals with all copies in sync that the loss of one zone would stop.");
+        out.gauge(
+                "quire.zone.dependent.journals",
+                atRisk,
+                "Journals with all copies in sync that the loss of one zone would stop.");
     }
 
     private static boolean dependsOnOneZone(JournalRow row, Topology topology) {
-        List<String> zones = topology.inSyncNodes(row).stream().map(id -> topology.node(id) instanceof NodeInfo node ? node.rack() : "").toList();
-        return zones.stream().anyMatch(zone -> !zone.isEmpty() && zones.size() - Collections.frequency(zones, zone) < JournalRow.MIN_COPIES);
+        List<String> zones = topology.inSyncNodes(row).stream()
+                .map(id -> topology.node(id) instanceof NodeInfo node ? node.rack() : "")
+                .toList();
+        return zones.stream()
+                .anyMatch(zone ->
+                        !zone.isEmpty() && zones.size() - Collections.frequency(zones, zone) < JournalRow.MIN_COPIES);
     }
 
     private static ClusterReport.Health healthOf(JournalRow row, Topology topology) {

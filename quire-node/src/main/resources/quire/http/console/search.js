@@ -11,4 +11,4 @@ export const showSearch = () => panel(() => api('search', { q: here().q }), foun
     .filter(([view]) => found[`${view}s`].length)
     .map(([view, title]) => card(title, '', found[`${view}s`].map(name => linkTo(view, name))));
   return cards.length ? box('matches', cards) : empty('Nothing found', `No name contains “${here().q}”.`);
-}, { live: false });
+});

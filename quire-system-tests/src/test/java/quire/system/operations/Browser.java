@@ -60,8 +60,8 @@ final class Browser implements AutoCloseable {
                 .join();
         call("Runtime.enable", Map.of());
         call("Log.enable", Map.of());
-// A test cluster's authority is its own.
-call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
+        // A test cluster's authority is its own.
+        call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
     }
 
     void open(String url) {
@@ -76,7 +76,9 @@ call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
     }
 
     void press(String key, String text) {
-        call("Input.dispatchKeyEvent", Map.of("type", "keyDown", "key", key, "text", text, "windowsVirtualKeyCode", (int) text.charAt(0)));
+        call(
+                "Input.dispatchKeyEvent",
+                Map.of("type", "keyDown", "key", key, "text", text, "windowsVirtualKeyCode", (int) text.charAt(0)));
         call("Input.dispatchKeyEvent", Map.of("type", "keyUp", "key", key));
     }
 
@@ -85,12 +87,18 @@ call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
     }
 
     private void act(String selector, String method) {
-        Await.until(selector + " can be used", LIMIT, () -> evaluate(
-                "(found => (found?.%s, !!found))(document.querySelector(`%s:not(:disabled, [hidden] *)`))".formatted(method, selector)).asBoolean());
+        Await.until(
+                selector + " can be used",
+                LIMIT,
+                () -> evaluate(
+                                "(found => (found?.%s, !!found))(document.querySelector(`%s:not(:disabled, [hidden] *)`))"
+                                        .formatted(method, selector))
+                        .asBoolean());
     }
 
     String text(String selector) {
-        return evaluate("document.querySelector(`" + selector + "`)?.innerText ?? ''").asText();
+        return evaluate("document.querySelector(`" + selector + "`)?.innerText ?? ''")
+                .asText();
     }
 
     /** Waits until the element shows text in which the pattern is found. */

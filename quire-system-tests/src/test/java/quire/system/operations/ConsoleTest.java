@@ -1,23 +1,20 @@
 package quire.system.operations;
 
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.NewTopic;
-import quire.admin.Offsets;
-import quire.system.Await;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -26,6 +23,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.admin.Offsets;
+import quire.system.Await;
 import quire.system.Processes;
 import quire.system.TestCluster;
 
@@ -86,7 +85,7 @@ class ConsoleTest {
             browser.open("http://" + CLUSTER.node(2).httpAddress());
             browser.awaitText("#summary", "3 nodes");
             browser.press("/", "/");
-browser.type("#search:focus", "acme.");
+            browser.type("#search:focus", "acme.");
             browser.awaitText(".matches", "acme.orders.*acme.<b>billing");
             browser.screenshot(Path.of("target/console-search.png"));
             browser.click(".matches a[href*=tenant]");
@@ -105,7 +104,12 @@ browser.type("#search:focus", "acme.");
 
     @Test
     void aLongListIsSortedPagedAndFilteredByLinksThatCanBeShared() throws Exception {
-        CLUSTER.admin().createTopics(IntStream.range(100, 220).mapToObj(n -> new NewTopic("many.t" + n, n == 217 ? 9 : 1, (short) 3)).toList()).all().get();
+        CLUSTER.admin()
+                .createTopics(IntStream.range(100, 220)
+                        .mapToObj(n -> new NewTopic("many.t" + n, n == 217 ? 9 : 1, (short) 3))
+                        .toList())
+                .all()
+                .get();
         try (var browser = new Browser()) {
             browser.open("http://" + CLUSTER.node(1).httpAddress() + "/#/topics?q=many.&page=2");
             browser.awaitText("main", "many.t150.*many.t199.*51–100 of 120");
@@ -127,30 +131,49 @@ browser.type("#search:focus", "acme.");
         var partition = new TopicPartition("bank.ledger", 0);
         CLUSTER.createTopic(partition.topic(), 1);
         CLUSTER.quireWithInput("secret\n", "produce", partition.topic()).checked();
-        CLUSTER.admin().alterConsumerGroupOffsets("bank.audit", Map.of(partition, new OffsetAndMetadata(0))).all().get();
-        var otherSite = HttpServer.create(new InetSocketAddress("127.0.0.1", CLUSTER.sparePort()), 0, "/",
-                HttpHandlers.of(200, Headers.of("Content-Type", "text/html"), "<h1>Elsewhere</h1><iframe name=sink></iframe><form method=post target=sink enctype=text/plain></form>"));
+        CLUSTER.admin()
+                .alterConsumerGroupOffsets("bank.audit", Map.of(partition, new OffsetAndMetadata(0)))
+                .all()
+                .get();
+        var otherSite = HttpServer.create(
+                new InetSocketAddress("127.0.0.1", CLUSTER.sparePort()),
+                0,
+                "/",
+                HttpHandlers.of(
+                        200,
+                        Headers.of("Content-Type", "text/html"),
+                        "<h1>Elsewhere</h1><iframe name=sink></iframe><form method=post target=sink enctype=text/plain></form>"));
         otherSite.start();
         String node = "http://" + CLUSTER.node(1).httpAddress();
         String seek = node + "/api/group/seek?name=bank.audit&to=end";
-        String order = "fetch('%s', {method: 'POST', mode: '%s', headers: {'Content-Type': 'application/json'}}).then(r => r.status, () => 0)";
+        String order =
+                "fetch('%s', {method: 'POST', mode: '%s', headers: {'Content-Type': 'application/json'}}).then(r => r.status, () => 0)";
         try (var browser = new Browser()) {
             browser.open("http://127.0.0.1:" + otherSite.getAddress().getPort());
             browser.awaitText("h1", "Elsewhere");
             browser.evaluate(order.formatted(seek, "cors"));
             browser.evaluate(order.formatted(seek, "no-cors"));
-            String inFrame = "new Promise(done => { const frame = document.querySelector('iframe'); frame.onload = () => done(); %s })";
+            String inFrame =
+                    "new Promise(done => { const frame = document.querySelector('iframe'); frame.onload = () => done(); %s })";
             browser.evaluate(inFrame.formatted("Object.assign(document.forms[0], {action: '" + seek + "'}).submit()"));
             browser.evaluate(inFrame.formatted("frame.src = '" + node + "'"));
 
-            assertThat(browser.evaluate("fetch('" + node + "/api/topic/messages?name=bank.ledger').then(r => r.text(), () => 'refused')").asText()).isEqualTo("refused");
-            Await.until("the frame is refused", Duration.ofSeconds(30), () -> browser.errors().toString().contains("frame-ancestors"));
+            assertThat(browser.evaluate("fetch('" + node
+                                    + "/api/topic/messages?name=bank.ledger').then(r => r.text(), () => 'refused')")
+                            .asText())
+                    .isEqualTo("refused");
+            Await.until(
+                    "the frame is refused",
+                    Duration.ofSeconds(30),
+                    () -> browser.errors().toString().contains("frame-ancestors"));
             assertThat(Offsets.committed(CLUSTER.admin(), "bank.audit")).containsEntry(partition, 0L);
 
             browser.open(node);
             browser.awaitText("h1", "Cluster");
             browser.evaluate(order.formatted(seek, "cors"));
-            assertThat(Offsets.committed(CLUSTER.admin(), "bank.audit")).as("after the same order from the console").containsEntry(partition, 1L);
+            assertThat(Offsets.committed(CLUSTER.admin(), "bank.audit"))
+                    .as("after the same order from the console")
+                    .containsEntry(partition, 1L);
         } finally {
             otherSite.stop(0);
         }

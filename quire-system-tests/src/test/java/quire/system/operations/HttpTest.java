@@ -1,7 +1,5 @@
 package quire.system.operations;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -85,16 +84,22 @@ class HttpTest {
             return String.valueOf(scraped.get()).contains("quire_tenant_write");
         });
 
-        assertThat(Stream.concat(names(String.valueOf(scraped.get())).stream(), TenantConsoleTest.METRICS.stream())).containsAll(names(queries));
+        assertThat(Stream.concat(names(String.valueOf(scraped.get())).stream(), TenantConsoleTest.METRICS.stream()))
+                .containsAll(names(queries));
     }
 
     @Test
     void everyAlertIsListedWithARunbookThatHasSteps() throws IOException {
         Path docs = Distribution.checkout().resolve("docs/runbooks");
-        for (String rule : Stream.of(Files.readString(DEPLOY.resolve("alerts.yml")).split("- alert: ")).skip(1).toList()) {
+        for (String rule : Stream.of(
+                        Files.readString(DEPLOY.resolve("alerts.yml")).split("- alert: "))
+                .skip(1)
+                .toList()) {
             String page = rule.replaceFirst("(?s).*runbook: docs/runbooks/(\\S+).*", "$1");
             assertThat(docs.resolve(page)).content().contains("\n1. ");
-            assertThat(docs.resolve("README.md")).content().containsPattern("`" + rule.substring(0, rule.indexOf('\n')) + "`.*" + page);
+            assertThat(docs.resolve("README.md"))
+                    .content()
+                    .containsPattern("`" + rule.substring(0, rule.indexOf('\n')) + "`.*" + page);
         }
     }
 

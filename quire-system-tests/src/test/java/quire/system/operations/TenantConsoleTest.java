@@ -1,5 +1,9 @@
 package quire.system.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -15,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -56,17 +61,18 @@ import quire.system.ClusterSecurity;
 import quire.system.Distribution;
 import quire.system.Processes;
 import quire.system.TestCluster;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.ExecutionException;
 /** The console and the scrape of a secure cluster. It leaves its screenshots in target/. */
 @Tag("cores:2")
 @EnabledIf(value = "quire.system.operations.ConsoleTest#hasBrowser", disabledReason = "needs chromium on the PATH")
 class TenantConsoleTest {
     /** Those of the alerts and the dashboard that a node has only with TLS, zones or lag. */
-    static final List<String> METRICS = List.of("quire_certificate_expiry_seconds", "quire_zone_running_nodes", "quire_group_lag_messages", "quire_queue_waiting_messages", "quire_tenant_stored_bytes");
+    static final List<String> METRICS = List.of(
+            "quire_certificate_expiry_seconds",
+            "quire_zone_running_nodes",
+            "quire_group_lag_messages",
+            "quire_queue_waiting_messages",
+            "quire_tenant_stored_bytes");
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final String MARKUP = "<img src=x onerror=window.ran=1><script>window.ran=1</script>";
@@ -76,7 +82,8 @@ class TenantConsoleTest {
     static final TestCluster CLUSTER = TestCluster.ofNodes(3).set("journals", 2).set("rack", "east");
 
     private static final ClusterSecurity SECURITY = new ClusterSecurity(CLUSTER);
-    private static final ClientLogin REPORTS = new ClientLogin("acme.reports", "reports-secret", SECURITY.operator.authorities());
+    private static final ClientLogin REPORTS =
+            new ClientLogin("acme.reports", "reports-secret", SECURITY.operator.authorities());
     private static ClientLogin acme;
     private static ClientLogin rival;
     private static Browser browser;
@@ -86,20 +93,41 @@ class TenantConsoleTest {
         List<ClientLogin> logins = SECURITY.createTenants(List.of("acme", "rival"));
         acme = logins.getFirst();
         rival = logins.getLast();
-        try (Admin admin = Admin.create(SECURITY.settings(acme)); var producer = producer(acme)) {
-            admin.createTopics(Stream.of("orders", "payroll", "jobs", "jobs-dead").map(name -> new NewTopic(name, 2, (short) 3)).toList()).all().get();
+        try (Admin admin = Admin.create(SECURITY.settings(acme));
+                var producer = producer(acme)) {
+            admin.createTopics(Stream.of("orders", "payroll", "jobs", "jobs-dead")
+                            .map(name -> new NewTopic(name, 2, (short) 3))
+                            .toList())
+                    .all()
+                    .get();
             for (int n = 0; n < 120; n++) {
-                producer.send(new ProducerRecord<>("orders", 0, "order-" + n, "{\"id\":9007199254740993,\"n\":%d,\"items\":[\"pen\"]}".formatted(n),
+                producer.send(new ProducerRecord<>(
+                        "orders",
+                        0,
+                        "order-" + n,
+                        "{\"id\":9007199254740993,\"n\":%d,\"items\":[\"pen\"]}".formatted(n),
                         List.<Header>of(new RecordHeader("trace", ("t" + n).getBytes(UTF_8)))));
             }
-            producer.send(new ProducerRecord<>("payroll", 0, MARKUP, MARKUP, List.<Header>of(new RecordHeader(MARKUP, new byte[] {-1})))).get();
+            producer.send(new ProducerRecord<>(
+                            "payroll", 0, MARKUP, MARKUP, List.<Header>of(new RecordHeader(MARKUP, new byte[] {-1}))))
+                    .get();
             producer.flush();
             for (String group : List.of("billing", "shipping", MARKUP)) {
-                admin.alterConsumerGroupOffsets(group, Map.of(ORDERS, new OffsetAndMetadata(20))).all().get();
+                admin.alterConsumerGroupOffsets(group, Map.of(ORDERS, new OffsetAndMetadata(20)))
+                        .all()
+                        .get();
             }
             admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion(
-                    REPORTS.name(), new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096), REPORTS.password()))).all().get();
-            admin.createAcls(List.of(acl(ResourceType.TOPIC, "orders", "*", AclOperation.READ), acl(ResourceType.GROUP, "shipping", "*", AclOperation.DESCRIBE))).all().get();
+                            REPORTS.name(),
+                            new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096),
+                            REPORTS.password())))
+                    .all()
+                    .get();
+            admin.createAcls(List.of(
+                            acl(ResourceType.TOPIC, "orders", "*", AclOperation.READ),
+                            acl(ResourceType.GROUP, "shipping", "*", AclOperation.DESCRIBE)))
+                    .all()
+                    .get();
         }
         browser = new Browser();
     }
@@ -143,29 +171,44 @@ class TenantConsoleTest {
     void markupInMessagesNamesAndLinksStaysText() throws Exception {
         logIn(acme, "topic?name=payroll&partition=0");
         browser.click("summary");
-        for (String place : List.of("topic?name=payroll&partition=0", "groups", "group?name=" + URLEncoder.encode(MARKUP, UTF_8), "queue?name=" + URLEncoder.encode(MARKUP, UTF_8))) {
+        for (String place : List.of(
+                "topic?name=payroll&partition=0",
+                "groups",
+                "group?name=" + URLEncoder.encode(MARKUP, UTF_8),
+                "queue?name=" + URLEncoder.encode(MARKUP, UTF_8))) {
             go(place);
             browser.awaitText("#app:not(:has(.skeleton))", Pattern.quote(MARKUP));
-            assertThat(browser.evaluate("!!(window.ran || document.querySelector('body img, body script'))").asText()).as(place).isEqualTo("false");
+            assertThat(browser.evaluate("!!(window.ran || document.querySelector('body img, body script'))")
+                            .asText())
+                    .as(place)
+                    .isEqualTo("false");
         }
         screenshot("error");
     }
 
     @Test
     void deadLettersAreRedrivenOnce() throws Exception {
-        try (Admin admin = Admin.create(SECURITY.settings(acme)); var producer = producer(acme)) {
-            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.GROUP, "workers"),
-                    Stream.of(new ConfigEntry(QueueSettings.DEAD_LETTER_TOPIC, "jobs-dead"), new ConfigEntry("share.auto.offset.reset", "earliest"))
-                            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET)).toList())).all().get();
+        try (Admin admin = Admin.create(SECURITY.settings(acme));
+                var producer = producer(acme)) {
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.GROUP, "workers"),
+                            Stream.of(
+                                            new ConfigEntry(QueueSettings.DEAD_LETTER_TOPIC, "jobs-dead"),
+                                            new ConfigEntry("share.auto.offset.reset", "earliest"))
+                                    .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+                                    .toList()))
+                    .all()
+                    .get();
             for (int n = 0; n < 3; n++) {
-                producer.send(new ProducerRecord<>("jobs", n % 2, "job", "job " + n)).get();
+                producer.send(new ProducerRecord<>("jobs", n % 2, "job", "job " + n))
+                        .get();
             }
         }
         Map<String, Object> settings = SECURITY.settings(acme);
         settings.putAll(Map.of("group.id", "workers", "share.acknowledgement.mode", "explicit"));
         try (var worker = new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             worker.subscribe(List.of("jobs"));
-Set<String> rejected = new HashSet<>();
+            Set<String> rejected = new HashSet<>();
             Await.until("all have been rejected", PATIENCE, () -> {
                 worker.poll(Duration.ofMillis(200)).forEach(job -> {
                     rejected.add(job.value());
@@ -189,15 +232,26 @@ Set<String> rejected = new HashSet<>();
         browser.click("dialog button");
         browser.awaitText(".figures", "Waiting\\s+3");
         screenshot("queue");
-Await.until("the scrape has the queue", PATIENCE, () -> call("GET", "metrics", SECURITY.operator).body().contains("quire_queue_waiting_messages{group=\"acme.workers\"} 3.0"));
-assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
+        Await.until(
+                "the scrape has the queue",
+                PATIENCE,
+                () -> call("GET", "metrics", SECURITY.operator)
+                        .body()
+                        .contains("quire_queue_waiting_messages{group=\"acme.workers\"} 3.0"));
+        assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
     }
 
     @Test
     void aTenantSeesItsUsageQuotasLoginsAndWhyItWasRefused() throws Exception {
-        try (var restricted = producer(REPORTS); var owner = producer(acme)) {
-            assertThatThrownBy(() -> restricted.send(new ProducerRecord<>("payroll", "raise")).get()).hasMessageContaining("uthoriz");
-            assertThatThrownBy(() -> owner.send(new ProducerRecord<>("payroll", 1, "", "x".repeat(2 << 20))).get()).isInstanceOf(ExecutionException.class);
+        try (var restricted = producer(REPORTS);
+                var owner = producer(acme)) {
+            assertThatThrownBy(() -> restricted
+                            .send(new ProducerRecord<>("payroll", "raise"))
+                            .get())
+                    .hasMessageContaining("uthoriz");
+            assertThatThrownBy(() -> owner.send(new ProducerRecord<>("payroll", 1, "", "x".repeat(2 << 20)))
+                            .get())
+                    .isInstanceOf(ExecutionException.class);
         }
 
         logIn(acme, "");
@@ -206,8 +260,11 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
         browser.awaitText("main", "acme\\s+Produce\\s+payroll\\s+MESSAGE_TOO_LARGE");
         browser.awaitText("main", "8 of 4,000.*acme.reports\\s+by ACLs");
         screenshot("tenant");
-        assertThat(call("GET", "api/account/refusals?tenant=acme", REPORTS).body()).contains("No ACL").doesNotContain("TOO_LARGE");
-        assertThat(call("GET", "api/account/refusals?tenant=rival", rival).body()).doesNotContain("acme.reports");
+        assertThat(call("GET", "api/account/refusals?tenant=acme", REPORTS).body())
+                .contains("No ACL")
+                .doesNotContain("TOO_LARGE");
+        assertThat(call("GET", "api/account/refusals?tenant=rival", rival).body())
+                .doesNotContain("acme.reports");
     }
 
     @Test
@@ -215,29 +272,48 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
         for (String list : List.of("list/topics?tenant=acme", "list/groups?tenant=acme", "list/queues?tenant=acme")) {
             assertThat(call("GET", "api/" + list, rival).body()).as(list).contains("\"total\":0");
         }
-        assertThat(call("GET", "api/search?q=e", rival).body()).isEqualTo("{\"tenants\":[],\"topics\":[],\"groups\":[],\"queues\":[]}");
-        for (String path : List.of("topic?name=acme.orders", "topic/messages?name=acme.orders", "group?name=acme.shipping")) {
+        assertThat(call("GET", "api/search?q=e", rival).body())
+                .isEqualTo("{\"tenants\":[],\"topics\":[],\"groups\":[],\"queues\":[]}");
+        for (String path :
+                List.of("topic?name=acme.orders", "topic/messages?name=acme.orders", "group?name=acme.shipping")) {
             assertThat(call("GET", "api/" + path, rival).statusCode()).as(path).isEqualTo(404);
         }
-        for (String path : List.of("account", "account/bills", "account/refusals", "list/tenants", "node/inventory", "node/refusals", "bills", "usage")) {
-            assertThat(call("GET", "api/" + path + "?tenant=acme", rival).statusCode()).as(path).isEqualTo(403);
+        for (String path : List.of(
+                "account",
+                "account/bills",
+                "account/refusals",
+                "list/tenants",
+                "node/inventory",
+                "node/refusals",
+                "bills",
+                "usage")) {
+            assertThat(call("GET", "api/" + path + "?tenant=acme", rival).statusCode())
+                    .as(path)
+                    .isEqualTo(403);
         }
-        assertThat(call("POST", "api/group/seek?name=acme.shipping&to=end", rival).statusCode()).isEqualTo(409);
+        assertThat(call("POST", "api/group/seek?name=acme.shipping&to=end", rival)
+                        .statusCode())
+                .isEqualTo(409);
         assertThat(call("GET", "api/group?name=shipping", acme).body()).contains("\"committed\":20");
     }
 
     @Test
     void aRestrictedLoginsAclsHold() throws Exception {
-        assertThat(call("GET", "api/search?q=", REPORTS).body()).contains("\"topics\":[\"orders\"],\"groups\":[\"shipping\"],\"queues\":[]");
-        assertThat(call("GET", "api/topic/messages?name=orders", REPORTS).body()).contains("order-119");
-        assertThat(call("GET", "api/topic/messages?name=payroll", REPORTS).statusCode()).isEqualTo(403);
+        assertThat(call("GET", "api/search?q=", REPORTS).body())
+                .contains("\"topics\":[\"orders\"],\"groups\":[\"shipping\"],\"queues\":[]");
+        assertThat(call("GET", "api/topic/messages?name=orders", REPORTS).body())
+                .contains("order-119");
+        assertThat(call("GET", "api/topic/messages?name=payroll", REPORTS).statusCode())
+                .isEqualTo(403);
         assertThat(call("GET", "api/account?tenant=acme", REPORTS).statusCode()).isEqualTo(403);
-        assertThat(call("POST", "api/group/seek?name=shipping&to=end", REPORTS).statusCode()).isEqualTo(403);
+        assertThat(call("POST", "api/group/seek?name=shipping&to=end", REPORTS).statusCode())
+                .isEqualTo(403);
 
         AclBinding fromTheNodes = acl(ResourceType.TOPIC, "payroll", "127.0.0.1", AclOperation.READ);
         try (Admin admin = Admin.create(SECURITY.settings(acme))) {
             admin.createAcls(List.of(fromTheNodes)).all().get();
-            assertThat(call("GET", "api/topic/messages?name=payroll", REPORTS).body()).contains("ACLs that name hosts");
+            assertThat(call("GET", "api/topic/messages?name=payroll", REPORTS).body())
+                    .contains("ACLs that name hosts");
             admin.deleteAcls(List.of(fromTheNodes.toFilter())).all().get();
         }
     }
@@ -247,25 +323,57 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
         Map<String, Object> settings = SECURITY.settings(acme);
         settings.putAll(Map.of("compression.type", "zstd", "max.request.size", 30 << 20));
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            producer.send(new ProducerRecord<>("payroll", 1, "", "x".repeat(20 << 20))).get();
+            producer.send(new ProducerRecord<>("payroll", 1, "", "x".repeat(20 << 20)))
+                    .get();
         }
 
-        assertThat(call("GET", "api/topic/messages?name=payroll&partition=1", acme).body()).contains("too large to open here");
+        assertThat(call("GET", "api/topic/messages?name=payroll&partition=1", acme)
+                        .body())
+                .contains("too large to open here");
     }
 
     @Test
     void aReadOnlyOperatorScrapesLagAndSeesListsButNeitherReadsNorChangesAnything() throws Exception {
-        Path settings = Files.writeString(CLUSTER.directory().resolve("prometheus.properties"), Processes.run("", Distribution.command(List.of(
-                "operator", "add", "operator.prometheus", "--read-only", "--file", CLUSTER.directory().resolve("security/operators").toString()))).checked());
-        var viewer = new ClientLogin("operator.prometheus", ClientConfigFile.read(settings).login().orElseThrow().password(), null);
-        Await.until("the scrape has the lag", PATIENCE, () -> call("GET", "metrics", viewer).body().contains("quire_group_lag_messages{group=\"acme.shipping\"} 100.0"));
+        Path settings = Files.writeString(
+                CLUSTER.directory().resolve("prometheus.properties"),
+                Processes.run(
+                                "",
+                                Distribution.command(List.of(
+                                        "operator",
+                                        "add",
+                                        "operator.prometheus",
+                                        "--read-only",
+                                        "--file",
+                                        CLUSTER.directory()
+                                                .resolve("security/operators")
+                                                .toString())))
+                        .checked());
+        var viewer = new ClientLogin(
+                "operator.prometheus",
+                ClientConfigFile.read(settings).login().orElseThrow().password(),
+                null);
+        Await.until(
+                "the scrape has the lag",
+                PATIENCE,
+                () -> call("GET", "metrics", viewer)
+                        .body()
+                        .contains("quire_group_lag_messages{group=\"acme.shipping\"} 100.0"));
 
         assertThat(call("GET", "metrics", viewer).body())
-                .contains("quire_certificate_expiry_seconds{", "quire_security_warnings ", "quire_zone_running_nodes{zone=\"east\"} 3.0", "quire_tenant_stored_bytes{tenant=\"acme\"}")
+                .contains(
+                        "quire_certificate_expiry_seconds{",
+                        "quire_security_warnings ",
+                        "quire_zone_running_nodes{zone=\"east\"} 3.0",
+                        "quire_tenant_stored_bytes{tenant=\"acme\"}")
                 .containsPattern("quire_zone_dependent_journals [1-9]");
-        assertThat(call("POST", "api/group/seek?name=acme.shipping&to=end", viewer).statusCode()).isEqualTo(403);
-        assertThat(call("POST", "api/queue/redrive?name=acme.workers", viewer).statusCode()).isEqualTo(403);
-        Await.until("every node knows the login, and refuses it messages", PATIENCE,
+        assertThat(call("POST", "api/group/seek?name=acme.shipping&to=end", viewer)
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(call("POST", "api/queue/redrive?name=acme.workers", viewer).statusCode())
+                .isEqualTo(403);
+        Await.until(
+                "every node knows the login, and refuses it messages",
+                PATIENCE,
                 () -> call("GET", "api/topic/messages?name=acme.orders", viewer).statusCode() == 403);
         logIn(viewer, "group?name=acme.shipping");
         browser.awaitText(".figures", "Lag\\s+100");
@@ -281,9 +389,12 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
         browser.press("Enter", "\r");
         browser.awaitText("main", "No topics");
         screenshot("empty");
-        String session = "Bearer " + browser.evaluate("localStorage['quire-session']").asText();
+        String session =
+                "Bearer " + browser.evaluate("localStorage['quire-session']").asText();
         assertThat(call("GET", "api/session", session).statusCode()).isEqualTo(200);
-        assertThat(browser.evaluate("fetch('api/session').then(r => r.status)").asInt()).as("what the browser sends by itself").isEqualTo(401);
+        assertThat(browser.evaluate("fetch('api/session').then(r => r.status)").asInt())
+                .as("what the browser sends by itself")
+                .isEqualTo(401);
 
         browser.click("#who button");
         browser.awaitText("#login:not([hidden])", "Log in");
@@ -312,7 +423,10 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
     }
 
     private static HttpResponse<String> call(String method, String path, ClientLogin login) throws Exception {
-        return call(method, path, "Basic " + Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8)));
+        return call(
+                method,
+                path,
+                "Basic " + Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8)));
     }
 
     /** A tenant may make only so many requests a second. */
@@ -321,10 +435,14 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
                 .method(method, HttpRequest.BodyPublishers.noBody())
                 .headers("Authorization", authorization, "Content-Type", "application/json")
                 .build();
-        try (HttpClient http = HttpClient.newBuilder().sslContext(SECURITY.trust).build()) {
+        try (HttpClient http =
+                HttpClient.newBuilder().sslContext(SECURITY.trust).build()) {
             List<HttpResponse<String>> answers = new ArrayList<>();
-            Await.until("the node takes the request", PATIENCE,
-                    () -> answers.add(http.send(request, HttpResponse.BodyHandlers.ofString())) && answers.getLast().statusCode() != 429);
+            Await.until(
+                    "the node takes the request",
+                    PATIENCE,
+                    () -> answers.add(http.send(request, HttpResponse.BodyHandlers.ofString()))
+                            && answers.getLast().statusCode() != 429);
             return answers.getLast();
         }
     }
@@ -336,7 +454,8 @@ assertThat(call("GET", "metrics", SECURITY.operator).body()).contains(METRICS);
     }
 
     private static AclBinding acl(ResourceType type, String name, String host, AclOperation operation) {
-        return new AclBinding(new ResourcePattern(type, name, PatternType.LITERAL),
+        return new AclBinding(
+                new ResourcePattern(type, name, PatternType.LITERAL),
                 new AccessControlEntry("User:" + REPORTS.name(), host, operation, AclPermissionType.ALLOW));
     }
 }

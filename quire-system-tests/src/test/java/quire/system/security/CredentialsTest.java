@@ -232,6 +232,10 @@ class CredentialsTest {
                     "every node lists its groups",
                     PATIENCE,
                     () -> node.get("/api/search?q=acme", "operator.ada").startsWith("HTTP/1.1 200"));
+            Await.until(
+                    "the node gets through to its Kafka port",
+                    PATIENCE,
+                    () -> node.get("/api/topic?name=nonesuch", "operator.ada").contains("there is no topic"));
         }
     }
 

@@ -200,7 +200,8 @@ class SecureClusterTest {
         ClientLogin tenant = cluster.createTenant("curious");
 
         assertThat(cluster.get(1, "health/live", null).statusCode()).isEqualTo(200);
-        for (String path : List.of("metrics", "api/cluster", "api/tenants", "api/list/tenants", "health/live/../../metrics")) {
+        for (String path :
+                List.of("metrics", "api/cluster", "api/tenants", "api/list/tenants", "health/live/../../metrics")) {
             assertThat(cluster.get(1, path, null).statusCode()).isEqualTo(401);
             assertThat(cluster.get(1, path, tenant).statusCode()).isEqualTo(403);
         }
