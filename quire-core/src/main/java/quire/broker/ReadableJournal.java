@@ -1,5 +1,6 @@
 package quire.broker;
 
+import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -107,7 +108,24 @@ public interface ReadableJournal extends Leadership {
      */
     CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes);
 
-    /** Like {@link #read}, for a write that waits for it. So it isn't held to the pace that spares producers. */
+    /** Like {@link #read}, but from memory if they are there. */
+default CompletableFuture<List<BatchBytes>> readBatches(Topic topic, Route route, long offset, int maxBytes) {
+ return readFresh(route.pieceId(), offset, maxBytes, ByteBuffer::allocate) instanceof ByteBuffer fresh
+  ? CompletableFuture.completedFuture(split(fresh))
+  : read(topic, route, offset, maxBytes).thenApply(batches -> batches.stream().map(CommittedBatch::bytes).toList());
+}
+
+    private static List<BatchBytes> split(ByteBuffer joined) {
+        List<BatchBytes> batches = new ArrayList<>();
+        while (joined.hasRemaining()) {
+            byte[] batch = new byte[BatchBytes.sizeAt(joined)];
+            joined.get(batch);
+            batches.add(new BatchBytes(batch));
+        }
+        return batches;
+    }
+
+/** Like {@link #read}, for a write that waits for it. So it isn't held to the pace that spares producers. */
     default CompletableFuture<List<CommittedBatch>> readForWrite(Topic topic, Route route, long offset, int maxBytes) {
         return read(topic, route, offset, maxBytes);
     }

@@ -43,10 +43,12 @@ final class CommittedReader {
     }
 
     /** The node must claim to lead. If the fetch fails, the consumer stays where it is. */
-    CompletableFuture<?> fetchFrom(SimulatedNode node, int maxBytes) {
-        LeaderQueries leader = partition.via(node);
+    CompletableFuture<?> fetchFrom(SimulatedNode node, int maxBytes) { return fetch(partition.via(node), maxBytes); }
+
+/** Gives all that it has been shown so far. */
+CompletableFuture<List<String>> fetch(LeaderQueries leader, int maxBytes) {
         if (isAtStableOffset(leader)) {
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.completedFuture(shown);
         }
         long from = Math.max(offset, leader.startOffset());
         long stable = leader.stableOffset();
@@ -59,9 +61,9 @@ final class CommittedReader {
                     var search = leader.led().findAborts(partition.topic(), leader.route(), batches, from);
                     partition.cluster.world.reachIf(!search.isDone(), Situation.ABORTS_FOUND_BY_THEIR_MARKERS);
                     return search.thenAccept(
-                            aborts -> batches.forEach(batch -> take(node, batch, !aborts.cover(batch))));
+                            aborts -> batches.forEach(batch -> take(leader.node(), batch, !aborts.cover(batch))));
                 })
-                .handle((_, failure) -> failure == null);
+                .handle((_, _) -> shown);
     }
 
     private void take(SimulatedNode node, BatchBytes batch, boolean isShown) {

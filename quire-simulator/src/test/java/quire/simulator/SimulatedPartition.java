@@ -210,7 +210,13 @@ public final class SimulatedPartition {
                 : CompletableFuture.completedFuture(Optional.empty());
     }
 
-    List<SimulatedNode> claimants() {
+    /** What one fetch shows a {@code read_committed} consumer. The node must serve it as a follower. */
+public List<String> fetchCommittedFromFollower(SimulatedNode node, long offset) {
+ var follower = new LeaderQueries(this, node, route(), requireNonNull(node.broker().followed(journal())));
+ return cluster.await(new CommittedReader(this, offset).fetch(follower, 1 << 20));
+}
+
+List<SimulatedNode> claimants() {
         return cluster.nodes().stream().filter(node -> ledBy(node) != null).toList();
     }
 

@@ -1,5 +1,12 @@
 package quire.cli.recovery;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -31,13 +38,14 @@ import quire.model.entry.BatchBytes;
         description = "Print the messages that an accepted loss has set aside in a file. The node may be running.",
         footer = "%nExample:%n  quire journal given-up /var/lib/quire/store/given-up-1048576-0-99-e3 --json")
 public final class GivenUpCommand implements Callable<Integer> {
-    record Message(
+    /** @param transaction how the file says that it ended, if the message was written in one */
+record Message(
             String partition,
             long offset,
             long timestamp,
             @Nullable String keyBase64,
             @Nullable String valueBase64,
-            List<Header> headers) {}
+            List<Header> headers, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transaction) {}
 
     /** A key may come more than once. */
     record Header(String key, @Nullable String valueBase64) {}
@@ -48,24 +56,42 @@ public final class GivenUpCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
+/** By producer and offset. */ private final Map<Long, NavigableMap<Long, String>> markers = new HashMap<>();
+
     @Override
     public Integer call() throws IOException {
         if (!Files.isRegularFile(file) || !String.valueOf(file.getFileName()).startsWith("given-up-")) {
             throw new CommandFailure(file + " is not one of the given-up-... files in a node's store");
         }
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-            String partition = readLine(in);
-            while (readBatch(in) instanceof RecordBatch batch) {
-                batch.forEach(message -> print(partition, message));
-            }
-        }
+        try { forEachBatch((_, batch) -> noteIfMarker(batch)); } catch (CommandFailure _) {
+// The damage is reported after the messages before it.
+}
+forEachBatch((partition, batch) -> { if (!batch.isControlBatch()) { batch.forEach(message -> print(partition, message, outcomeOf(batch))); } });
         if (System.out.checkError()) {
             throw new CommandFailure("the messages could not all be written");
         }
         return 0;
     }
 
-    private static String readLine(InputStream in) throws IOException {
+    private void forEachBatch(BiConsumer<String, RecordBatch> action) throws IOException {
+try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) { String partition = readLine(in); while (readBatch(in) instanceof RecordBatch batch) { action.accept(partition, batch); } }
+}
+
+private void noteIfMarker(RecordBatch batch) {
+ if (batch.isControlBatch()) {
+  boolean commits = ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.COMMIT;
+  markersOf(batch).put(batch.lastOffset(), commits ? "committed" : "aborted");
+ }
+}
+
+private @Nullable String outcomeOf(RecordBatch batch) {
+ if (!batch.isTransactional()) { return null; }
+ return markersOf(batch).higherEntry(batch.lastOffset()) instanceof Map.Entry<Long, String> next ? next.getValue() : "undecided";
+}
+
+private NavigableMap<Long, String> markersOf(RecordBatch batch) { return markers.computeIfAbsent(batch.producerId(), _ -> new TreeMap<>()); }
+
+private static String readLine(InputStream in) throws IOException {
         var line = new ByteArrayOutputStream();
         for (int next = in.read(); next >= 0 && next != '\n'; next = in.read()) {
             line.write(next);
@@ -94,7 +120,7 @@ public final class GivenUpCommand implements Callable<Integer> {
         return batch;
     }
 
-    private void print(String partition, Record message) {
+    private void print(String partition, Record message, @Nullable String outcome) {
         output.printLine(
                 new Message(
                         partition,
@@ -104,8 +130,7 @@ public final class GivenUpCommand implements Callable<Integer> {
                         base64(message.value()),
                         Arrays.stream(message.headers())
                                 .map(header -> new Header(header.key(), base64(Utils.wrapNullable(header.value()))))
-                                .toList()),
-                () -> partition + " " + message.offset() + " "
+                                .toList(), outcome), () -> partition + " " + message.offset() + " " + (outcome == null ? "" : "[" + outcome + "] ")
                         + (message.hasValue() ? Utils.utf8(message.value()) : ""));
     }
 

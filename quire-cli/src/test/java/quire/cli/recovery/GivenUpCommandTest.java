@@ -1,5 +1,8 @@
 package quire.cli.recovery;
 
+import java.util.List;
+import quire.model.entry.Marker;
+import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,7 +87,24 @@ class GivenUpCommandTest {
     }
 
     @Test
-    void itFailsAtDamage() throws IOException {
+    void aTransactionsMessagesAreShownWithItsOutcomeAndItsMarkerIsNot() throws IOException {
+ List<String> texts = List.of("cancelled", "refunded", "pending");
+ for (int i = 0; i < texts.size(); i++) {
+   var records = MemoryRecords.withTransactionalRecords(Compression.NONE, 7, (short) 0, i, new SimpleRecord(texts.get(i).getBytes(UTF_8)));
+   append(new BatchBytes(Utils.toArray(records.buffer())), 2 + 2 * i);
+   if (i < 2) { append(new Marker(7, 0, i == 1).toBatch(), 3 + 2 * i); }
+ }
+
+ assertThat(run(0).lines().skip(2)).containsExactly("acme.orders-3 2 [aborted] cancelled", "acme.orders-3 4 [committed] refunded", "acme.orders-3 6 [undecided] pending");
+}
+
+private void append(BatchBytes batch, int offset) throws IOException {
+ batch.stamp(offset, 3);
+ Files.write(file(), batch.array(), StandardOpenOption.APPEND);
+}
+
+@Test
+void itFailsAtDamage() throws IOException {
         byte[] whole = Files.readAllBytes(file());
         Files.write(file(), Arrays.copyOf(whole, whole.length - 1));
 

@@ -28,30 +28,11 @@ import quire.spi.Partitions;
 record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, Host host) implements Partitions {
     @Override
     public CompletableFuture<List<BatchBytes>> read(Topic topic, Route route, long offset, int maxBytes) {
-        return ask(
-                route,
-                journal -> journal.readFresh(route.pieceId(), offset, maxBytes, ByteBuffer::allocate)
-                                instanceof ByteBuffer fresh
-                        ? CompletableFuture.completedFuture(split(fresh))
-                        : journal.read(topic, route, offset, maxBytes)
-                                .thenApply(batches -> batches.stream()
-                                        .map(CommittedBatch::bytes)
-                                        .toList()));
-    }
+        return ask(route, journal -> journal.readBatches(topic, route, offset, maxBytes)); }
 
     @Override
     public CompletableFuture<List<CommittedBatch>> readStored(Topic topic, Route route, long offset, int maxBytes) {
         return ask(route, journal -> journal.read(topic, route, offset, maxBytes));
-    }
-
-    private static List<BatchBytes> split(ByteBuffer joined) {
-        List<BatchBytes> batches = new ArrayList<>();
-        while (joined.hasRemaining()) {
-            byte[] batch = new byte[BatchBytes.sizeAt(joined)];
-            joined.get(batch);
-            batches.add(new BatchBytes(batch));
-        }
-        return batches;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package quire.broker.read;
 
+import quire.model.OffsetRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -80,7 +81,7 @@ public abstract sealed class CommittedView implements ReadableJournal permits Le
 
     @Override
     public CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to) {
-        return transactions.findAborts(topic, route, from, to);
+        return transactions.findAborts(new OffsetRange(route.pieceId(), from, to), (offset, maxBytes) -> readBatches(topic, route, offset, maxBytes));
     }
 
     @Override

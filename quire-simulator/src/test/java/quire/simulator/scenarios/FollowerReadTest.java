@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import java.time.Duration;
+import quire.simulator.TransactionalProducer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,7 +46,18 @@ class FollowerReadTest {
     }
 
     @Test
-    void aFollowerWithReadersHearsOfACommitAtOnce() {
+    void aFollowerFindsTheAbortsThatAreNoLongerListed() {
+ var till = new TransactionalProducer(cluster, "till", TransactionalProducer.Protocol.KIP_890, Duration.ofSeconds(30));
+ cluster.await(till.init());
+ for (int i = 0; i < 1030; i++) {
+   assertThat(cluster.await(till.write(orders, "sale " + i)) && cluster.await(till.end(i == 1))).isTrue();
+ }
+
+ assertThat(orders.fetchCommittedFromFollower(follower, 2)).containsExactly("sale 1");
+}
+
+@Test
+void aFollowerWithReadersHearsOfACommitAtOnce() {
         var commits = new AtomicInteger();
         fetch(1);
         follower.broker().listen(new Broker.Listener() {

@@ -1,5 +1,6 @@
 package quire.feature.transactions.partition;
 
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,52 +33,35 @@ final class AbortSearches {
     /** About 10 MiB. */
     private static final int MAX_IDLE_TRANSACTIONS = 200_000;
 
-    private static final class Search {
-        final JournalView state;
-        final Topic topic;
-        final Route route;
-        final OffsetRange range;
-        final AbortIndex index;
-        final CompletableFuture<Aborts> result = new CompletableFuture<>();
+private record Search(JournalView state, OffsetRange range, JournalTransactions.ScanReader reader, AbortIndex index, CompletableFuture<Aborts> result) {}
 
-        Search(JournalView state, Topic topic, Route route, OffsetRange range, AbortIndex index) {
-            this.state = state;
-            this.topic = topic;
-            this.route = route;
-            this.range = range;
-            this.index = index;
-        }
-    }
-
-    private final NodeContext node;
+    private final Executor engine;
 
     /** Each with the tick at which it ends. Their callers bound them. */
-    private final SequencedMap<Search, Long> running = new LinkedHashMap<>();
+    private final SequencedMap<CompletableFuture<Aborts>, Long> running = new LinkedHashMap<>();
 
     /** Each with the tick at which it is thrown away. */
     private final SequencedMap<AbortScan, Long> idle = new LinkedHashMap<>();
 
     private long tick;
 
-    AbortSearches(NodeContext node) {
-        this.node = node;
+    AbortSearches(Executor engine) { this.engine = engine;
     }
 
     /** Any thread may call it. */
-    CompletableFuture<Aborts> find(JournalView state, Topic topic, Route route, long from, long to) {
-        var range = new OffsetRange(route.pieceId(), from, to);
+    CompletableFuture<Aborts> find(JournalView state, OffsetRange range, JournalTransactions.ScanReader reader) {
         // In this order: if the batches are still there afterwards, no trim or cleaning had taken their aborts from the
         // index.
-        AbortIndex index = PartitionTransactions.of(state).row(route.pieceId()).aborts();
+        AbortIndex index = PartitionTransactions.of(state).row(range.partitionId()).aborts();
         if (!isIntact(state, range)) {
             return CompletableFuture.failedFuture(new IOException("the batches have gone since they were read"));
         }
-        if (!index.unlisted().overlaps(from, to)) {
-            List<Abort> listed = index.listedIn(from, to);
+        if (!index.unlisted().overlaps(range.from(), range.to())) {
+            List<Abort> listed = index.listedIn(range.from(), range.to());
             return CompletableFuture.completedFuture(listed.isEmpty() ? Aborts.NONE : new Aborts(listed));
         }
-        var search = new Search(state, topic, route, range, index);
-        node.engine().execute(() -> start(search));
+        var search = new Search(state, range, reader, index, new CompletableFuture<>());
+        engine.execute(() -> start(search));
         return search.result;
     }
 
@@ -92,7 +76,7 @@ final class AbortSearches {
                 .max(Comparator.comparingLong(AbortScan::position))
                 .orElseGet(() -> new AbortScan(search.range.partitionId(), search.range.from()));
         idle.remove(scan);
-        running.put(search, tick + PATIENCE_TICKS);
+        running.put(search.result, tick + PATIENCE_TICKS);
         advance(search, scan);
     }
 
@@ -108,12 +92,10 @@ final class AbortSearches {
             List<Abort> all = new ArrayList<>(search.index.listedIn(range.from(), range.to()));
             all.addAll(scan.take(range));
             keep(scan);
-            running.remove(search);
-            search.result.complete(new Aborts(all));
+            running.remove(search.result); search.result.complete(new Aborts(all));
         } else {
-            node.partitions()
-                    .read(search.topic, search.route, scan.position(), READ_BYTES)
-                    .whenCompleteAsync((batches, _) -> onRead(search, scan, batches), node.engine());
+            search.reader.read( scan.position(), READ_BYTES)
+                    .whenCompleteAsync((batches, _) -> onRead(search, scan, batches), engine);
         }
     }
 
@@ -125,16 +107,14 @@ final class AbortSearches {
 
     private void onRead(Search search, AbortScan scan, @Nullable List<BatchBytes> batches) {
         if (batches == null || batches.isEmpty() || !isIntact(search.state, search.range)) {
-            fail(search, "the markers can't be read");
+            fail(search.result, "the markers can't be read");
         } else {
             batches.forEach(batch -> scan.add(batch, search.range));
         }
         advance(search, scan);
     }
 
-    private void fail(Search search, String reason) {
-        running.remove(search);
-        search.result.completeExceptionally(new IOException(reason));
+    private void fail(CompletableFuture<Aborts> result, String reason) { running.remove(result); result.completeExceptionally(new IOException(reason));
     }
 
     private void keep(AbortScan scan) {

@@ -1,5 +1,7 @@
 package quire.feature.transactions.partition;
 
+import quire.model.entry.BatchBytes;
+import quire.model.OffsetRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +21,10 @@ import quire.spi.NodeContext;
 
 /** One replica's part in its partitions' transactions. While it leads, it carries out their coordinators' decisions, and makes none. */
 public final class JournalTransactions implements JournalPart {
-    private record Leader(
+    /** See {@link quire.spi.Partitions#read}. */
+public interface ScanReader { CompletableFuture<List<BatchBytes>> read(long offset, int maxBytes); }
+
+private record Leader(
             ControlLog log, TransactionWriter writer, TransactionGate gate, LingeringTransactions lingering) {}
 
     private final NodeContext node;
@@ -42,9 +47,8 @@ public final class JournalTransactions implements JournalPart {
         return leader.gate();
     }
 
-    /** See {@link quire.spi.Partitions#findAborts}. Any thread may call it. */
-    public CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to) {
-        return searches.find(journal.replica().state(), topic, route, from, to);
+    /** See {@link quire.spi.Partitions#findAborts}. Any thread may call it, on a follower too. */ public CompletableFuture<Aborts> findAborts(OffsetRange range, ScanReader reader) {
+        return searches.find(journal.replica().state(), range, reader);
     }
 
     @Override

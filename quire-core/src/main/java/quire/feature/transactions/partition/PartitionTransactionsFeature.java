@@ -10,7 +10,7 @@ import quire.spi.NodeService;
 public final class PartitionTransactionsFeature implements Feature {
     @Override
     public NodeService start(NodeContext node) {
-        var searches = new AbortSearches(node);
+        var searches = new AbortSearches(node.engine());
         return new NodeService() {
             @Override
             public void tick() {
