@@ -1,7 +1,7 @@
 package quire.broker;
 
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -109,11 +109,13 @@ public interface ReadableJournal extends Leadership {
     CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes);
 
     /** Like {@link #read}, but from memory if they are there. */
-default CompletableFuture<List<BatchBytes>> readBatches(Topic topic, Route route, long offset, int maxBytes) {
- return readFresh(route.pieceId(), offset, maxBytes, ByteBuffer::allocate) instanceof ByteBuffer fresh
-  ? CompletableFuture.completedFuture(split(fresh))
-  : read(topic, route, offset, maxBytes).thenApply(batches -> batches.stream().map(CommittedBatch::bytes).toList());
-}
+    default CompletableFuture<List<BatchBytes>> readBatches(Topic topic, Route route, long offset, int maxBytes) {
+        return readFresh(route.pieceId(), offset, maxBytes, ByteBuffer::allocate) instanceof ByteBuffer fresh
+                ? CompletableFuture.completedFuture(split(fresh))
+                : read(topic, route, offset, maxBytes)
+                        .thenApply(batches ->
+                                batches.stream().map(CommittedBatch::bytes).toList());
+    }
 
     private static List<BatchBytes> split(ByteBuffer joined) {
         List<BatchBytes> batches = new ArrayList<>();
@@ -125,7 +127,7 @@ default CompletableFuture<List<BatchBytes>> readBatches(Topic topic, Route route
         return batches;
     }
 
-/** Like {@link #read}, for a write that waits for it. So it isn't held to the pace that spares producers. */
+    /** Like {@link #read}, for a write that waits for it. So it isn't held to the pace that spares producers. */
     default CompletableFuture<List<CommittedBatch>> readForWrite(Topic topic, Route route, long offset, int maxBytes) {
         return read(topic, route, offset, maxBytes);
     }

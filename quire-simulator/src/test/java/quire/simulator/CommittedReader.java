@@ -43,10 +43,12 @@ final class CommittedReader {
     }
 
     /** The node must claim to lead. If the fetch fails, the consumer stays where it is. */
-    CompletableFuture<?> fetchFrom(SimulatedNode node, int maxBytes) { return fetch(partition.via(node), maxBytes); }
+    CompletableFuture<?> fetchFrom(SimulatedNode node, int maxBytes) {
+        return fetch(partition.via(node), maxBytes);
+    }
 
-/** Gives all that it has been shown so far. */
-CompletableFuture<List<String>> fetch(LeaderQueries leader, int maxBytes) {
+    /** Gives all that it has been shown so far. */
+    CompletableFuture<List<String>> fetch(LeaderQueries leader, int maxBytes) {
         if (isAtStableOffset(leader)) {
             return CompletableFuture.completedFuture(shown);
         }

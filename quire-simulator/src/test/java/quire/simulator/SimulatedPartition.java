@@ -211,12 +211,13 @@ public final class SimulatedPartition {
     }
 
     /** What one fetch shows a {@code read_committed} consumer. The node must serve it as a follower. */
-public List<String> fetchCommittedFromFollower(SimulatedNode node, long offset) {
- var follower = new LeaderQueries(this, node, route(), requireNonNull(node.broker().followed(journal())));
- return cluster.await(new CommittedReader(this, offset).fetch(follower, 1 << 20));
-}
+    public List<String> fetchCommittedFromFollower(SimulatedNode node, long offset) {
+        var follower = new LeaderQueries(
+                this, node, route(), requireNonNull(node.broker().followed(journal())));
+        return cluster.await(new CommittedReader(this, offset).fetch(follower, 1 << 20));
+    }
 
-List<SimulatedNode> claimants() {
+    List<SimulatedNode> claimants() {
         return cluster.nodes().stream().filter(node -> ledBy(node) != null).toList();
     }
 

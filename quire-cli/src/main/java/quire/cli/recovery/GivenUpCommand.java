@@ -1,14 +1,8 @@
 package quire.cli.recovery;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.function.BiConsumer;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,8 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -39,13 +39,16 @@ import quire.model.entry.BatchBytes;
         footer = "%nExample:%n  quire journal given-up /var/lib/quire/store/given-up-1048576-0-99-e3 --json")
 public final class GivenUpCommand implements Callable<Integer> {
     /** @param transaction how the file says that it ended, if the message was written in one */
-record Message(
+    record Message(
             String partition,
             long offset,
             long timestamp,
             @Nullable String keyBase64,
             @Nullable String valueBase64,
-            List<Header> headers, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transaction) {}
+            List<Header> headers,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String transaction) {}
 
     /** A key may come more than once. */
     record Header(String key, @Nullable String valueBase64) {}
@@ -56,17 +59,24 @@ record Message(
     @Mixin
     Output output;
 
-/** By producer and offset. */ private final Map<Long, NavigableMap<Long, String>> markers = new HashMap<>();
+    /** By producer and offset. */
+    private final Map<Long, NavigableMap<Long, String>> markers = new HashMap<>();
 
     @Override
     public Integer call() throws IOException {
         if (!Files.isRegularFile(file) || !String.valueOf(file.getFileName()).startsWith("given-up-")) {
             throw new CommandFailure(file + " is not one of the given-up-... files in a node's store");
         }
-        try { forEachBatch((_, batch) -> noteIfMarker(batch)); } catch (CommandFailure _) {
-// The damage is reported after the messages before it.
-}
-forEachBatch((partition, batch) -> { if (!batch.isControlBatch()) { batch.forEach(message -> print(partition, message, outcomeOf(batch))); } });
+        try {
+            forEachBatch((_, batch) -> noteIfMarker(batch));
+        } catch (CommandFailure _) {
+            // The damage is reported after the messages before it.
+        }
+        forEachBatch((partition, batch) -> {
+            if (!batch.isControlBatch()) {
+                batch.forEach(message -> print(partition, message, outcomeOf(batch)));
+            }
+        });
         if (System.out.checkError()) {
             throw new CommandFailure("the messages could not all be written");
         }
@@ -74,24 +84,35 @@ forEachBatch((partition, batch) -> { if (!batch.isControlBatch()) { batch.forEac
     }
 
     private void forEachBatch(BiConsumer<String, RecordBatch> action) throws IOException {
-try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) { String partition = readLine(in); while (readBatch(in) instanceof RecordBatch batch) { action.accept(partition, batch); } }
-}
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+            String partition = readLine(in);
+            while (readBatch(in) instanceof RecordBatch batch) {
+                action.accept(partition, batch);
+            }
+        }
+    }
 
-private void noteIfMarker(RecordBatch batch) {
- if (batch.isControlBatch()) {
-  boolean commits = ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.COMMIT;
-  markersOf(batch).put(batch.lastOffset(), commits ? "committed" : "aborted");
- }
-}
+    private void noteIfMarker(RecordBatch batch) {
+        if (batch.isControlBatch()) {
+            boolean commits = ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.COMMIT;
+            markersOf(batch).put(batch.lastOffset(), commits ? "committed" : "aborted");
+        }
+    }
 
-private @Nullable String outcomeOf(RecordBatch batch) {
- if (!batch.isTransactional()) { return null; }
- return markersOf(batch).higherEntry(batch.lastOffset()) instanceof Map.Entry<Long, String> next ? next.getValue() : "undecided";
-}
+    private @Nullable String outcomeOf(RecordBatch batch) {
+        if (!batch.isTransactional()) {
+            return null;
+        }
+        return markersOf(batch).higherEntry(batch.lastOffset()) instanceof Map.Entry<Long, String> next
+                ? next.getValue()
+                : "undecided";
+    }
 
-private NavigableMap<Long, String> markersOf(RecordBatch batch) { return markers.computeIfAbsent(batch.producerId(), _ -> new TreeMap<>()); }
+    private NavigableMap<Long, String> markersOf(RecordBatch batch) {
+        return markers.computeIfAbsent(batch.producerId(), _ -> new TreeMap<>());
+    }
 
-private static String readLine(InputStream in) throws IOException {
+    private static String readLine(InputStream in) throws IOException {
         var line = new ByteArrayOutputStream();
         for (int next = in.read(); next >= 0 && next != '\n'; next = in.read()) {
             line.write(next);
@@ -130,7 +151,9 @@ private static String readLine(InputStream in) throws IOException {
                         base64(message.value()),
                         Arrays.stream(message.headers())
                                 .map(header -> new Header(header.key(), base64(Utils.wrapNullable(header.value()))))
-                                .toList(), outcome), () -> partition + " " + message.offset() + " " + (outcome == null ? "" : "[" + outcome + "] ")
+                                .toList(),
+                        outcome),
+                () -> partition + " " + message.offset() + " " + (outcome == null ? "" : "[" + outcome + "] ")
                         + (message.hasValue() ? Utils.utf8(message.value()) : ""));
     }
 

@@ -1,8 +1,5 @@
 package quire.cli.recovery;
 
-import java.util.List;
-import quire.model.entry.Marker;
-import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +9,10 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -30,6 +29,7 @@ import quire.cli.Quire;
 import quire.model.OffsetRange;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
+import quire.model.entry.Marker;
 import quire.model.entry.Payload;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
@@ -88,23 +88,34 @@ class GivenUpCommandTest {
 
     @Test
     void aTransactionsMessagesAreShownWithItsOutcomeAndItsMarkerIsNot() throws IOException {
- List<String> texts = List.of("cancelled", "refunded", "pending");
- for (int i = 0; i < texts.size(); i++) {
-   var records = MemoryRecords.withTransactionalRecords(Compression.NONE, 7, (short) 0, i, new SimpleRecord(texts.get(i).getBytes(UTF_8)));
-   append(new BatchBytes(Utils.toArray(records.buffer())), 2 + 2 * i);
-   if (i < 2) { append(new Marker(7, 0, i == 1).toBatch(), 3 + 2 * i); }
- }
+        List<String> texts = List.of("cancelled", "refunded", "pending");
+        for (int i = 0; i < texts.size(); i++) {
+            var records = MemoryRecords.withTransactionalRecords(
+                    Compression.NONE,
+                    7,
+                    (short) 0,
+                    i,
+                    new SimpleRecord(texts.get(i).getBytes(UTF_8)));
+            append(new BatchBytes(Utils.toArray(records.buffer())), 2 + 2 * i);
+            if (i < 2) {
+                append(new Marker(7, 0, i == 1).toBatch(), 3 + 2 * i);
+            }
+        }
 
- assertThat(run(0).lines().skip(2)).containsExactly("acme.orders-3 2 [aborted] cancelled", "acme.orders-3 4 [committed] refunded", "acme.orders-3 6 [undecided] pending");
-}
+        assertThat(run(0).lines().skip(2))
+                .containsExactly(
+                        "acme.orders-3 2 [aborted] cancelled",
+                        "acme.orders-3 4 [committed] refunded",
+                        "acme.orders-3 6 [undecided] pending");
+    }
 
-private void append(BatchBytes batch, int offset) throws IOException {
- batch.stamp(offset, 3);
- Files.write(file(), batch.array(), StandardOpenOption.APPEND);
-}
+    private void append(BatchBytes batch, int offset) throws IOException {
+        batch.stamp(offset, 3);
+        Files.write(file(), batch.array(), StandardOpenOption.APPEND);
+    }
 
-@Test
-void itFailsAtDamage() throws IOException {
+    @Test
+    void itFailsAtDamage() throws IOException {
         byte[] whole = Files.readAllBytes(file());
         Files.write(file(), Arrays.copyOf(whole, whole.length - 1));
 

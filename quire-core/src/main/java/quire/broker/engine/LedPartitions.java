@@ -1,8 +1,6 @@
 package quire.broker.engine;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +26,8 @@ import quire.spi.Partitions;
 record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, Host host) implements Partitions {
     @Override
     public CompletableFuture<List<BatchBytes>> read(Topic topic, Route route, long offset, int maxBytes) {
-        return ask(route, journal -> journal.readBatches(topic, route, offset, maxBytes)); }
+        return ask(route, journal -> journal.readBatches(topic, route, offset, maxBytes));
+    }
 
     @Override
     public CompletableFuture<List<CommittedBatch>> readStored(Topic topic, Route route, long offset, int maxBytes) {

@@ -1,6 +1,5 @@
 package quire.broker.read;
 
-import quire.model.OffsetRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import quire.feature.transactions.partition.JournalTransactions;
 import quire.feature.transactions.partition.OpenTransaction;
 import quire.feature.transactions.partition.PartitionTransactions;
 import quire.model.OffsetGaps;
+import quire.model.OffsetRange;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
@@ -81,7 +81,9 @@ public abstract sealed class CommittedView implements ReadableJournal permits Le
 
     @Override
     public CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to) {
-        return transactions.findAborts(new OffsetRange(route.pieceId(), from, to), (offset, maxBytes) -> readBatches(topic, route, offset, maxBytes));
+        return transactions.findAborts(
+                new OffsetRange(route.pieceId(), from, to),
+                (offset, maxBytes) -> readBatches(topic, route, offset, maxBytes));
     }
 
     @Override

@@ -1,11 +1,10 @@
 package quire.simulator.scenarios;
 
-import java.time.Duration;
-import quire.simulator.TransactionalProducer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +17,7 @@ import quire.protocol.ReplicationMessage;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
+import quire.simulator.TransactionalProducer;
 
 /** A partition with one message in its quiet home, and one in the hot journal to which it has moved. */
 class FollowerReadTest {
@@ -47,17 +47,19 @@ class FollowerReadTest {
 
     @Test
     void aFollowerFindsTheAbortsThatAreNoLongerListed() {
- var till = new TransactionalProducer(cluster, "till", TransactionalProducer.Protocol.KIP_890, Duration.ofSeconds(30));
- cluster.await(till.init());
- for (int i = 0; i < 1030; i++) {
-   assertThat(cluster.await(till.write(orders, "sale " + i)) && cluster.await(till.end(i == 1))).isTrue();
- }
+        var till = new TransactionalProducer(
+                cluster, "till", TransactionalProducer.Protocol.KIP_890, Duration.ofSeconds(30));
+        cluster.await(till.init());
+        for (int i = 0; i < 1030; i++) {
+            assertThat(cluster.await(till.write(orders, "sale " + i)) && cluster.await(till.end(i == 1)))
+                    .isTrue();
+        }
 
- assertThat(orders.fetchCommittedFromFollower(follower, 2)).containsExactly("sale 1");
-}
+        assertThat(orders.fetchCommittedFromFollower(follower, 2)).containsExactly("sale 1");
+    }
 
-@Test
-void aFollowerWithReadersHearsOfACommitAtOnce() {
+    @Test
+    void aFollowerWithReadersHearsOfACommitAtOnce() {
         var commits = new AtomicInteger();
         fetch(1);
         follower.broker().listen(new Broker.Listener() {

@@ -1,6 +1,5 @@
 package quire.feature.transactions.partition;
 
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,16 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
 import quire.model.entry.Abort;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
-import quire.model.metadata.Route;
-import quire.model.metadata.Topic;
 import quire.spi.JournalView;
-import quire.spi.NodeContext;
 import quire.spi.PieceView;
 
 /** Tells a node's readers which transactions were aborted, and keeps their {@link AbortScan}s between one read and the next. */
@@ -33,7 +30,12 @@ final class AbortSearches {
     /** About 10 MiB. */
     private static final int MAX_IDLE_TRANSACTIONS = 200_000;
 
-private record Search(JournalView state, OffsetRange range, JournalTransactions.ScanReader reader, AbortIndex index, CompletableFuture<Aborts> result) {}
+    private record Search(
+            JournalView state,
+            OffsetRange range,
+            JournalTransactions.ScanReader reader,
+            AbortIndex index,
+            CompletableFuture<Aborts> result) {}
 
     private final Executor engine;
 
@@ -45,14 +47,16 @@ private record Search(JournalView state, OffsetRange range, JournalTransactions.
 
     private long tick;
 
-    AbortSearches(Executor engine) { this.engine = engine;
+    AbortSearches(Executor engine) {
+        this.engine = engine;
     }
 
     /** Any thread may call it. */
     CompletableFuture<Aborts> find(JournalView state, OffsetRange range, JournalTransactions.ScanReader reader) {
         // In this order: if the batches are still there afterwards, no trim or cleaning had taken their aborts from the
         // index.
-        AbortIndex index = PartitionTransactions.of(state).row(range.partitionId()).aborts();
+        AbortIndex index =
+                PartitionTransactions.of(state).row(range.partitionId()).aborts();
         if (!isIntact(state, range)) {
             return CompletableFuture.failedFuture(new IOException("the batches have gone since they were read"));
         }
@@ -92,9 +96,11 @@ private record Search(JournalView state, OffsetRange range, JournalTransactions.
             List<Abort> all = new ArrayList<>(search.index.listedIn(range.from(), range.to()));
             all.addAll(scan.take(range));
             keep(scan);
-            running.remove(search.result); search.result.complete(new Aborts(all));
+            running.remove(search.result);
+            search.result.complete(new Aborts(all));
         } else {
-            search.reader.read( scan.position(), READ_BYTES)
+            search.reader
+                    .read(scan.position(), READ_BYTES)
                     .whenCompleteAsync((batches, _) -> onRead(search, scan, batches), engine);
         }
     }
@@ -114,7 +120,9 @@ private record Search(JournalView state, OffsetRange range, JournalTransactions.
         advance(search, scan);
     }
 
-    private void fail(CompletableFuture<Aborts> result, String reason) { running.remove(result); result.completeExceptionally(new IOException(reason));
+    private void fail(CompletableFuture<Aborts> result, String reason) {
+        running.remove(result);
+        result.completeExceptionally(new IOException(reason));
     }
 
     private void keep(AbortScan scan) {

@@ -1,7 +1,5 @@
 package quire.feature.transactions.partition;
 
-import quire.model.entry.BatchBytes;
-import quire.model.OffsetRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,10 +8,11 @@ import quire.feature.producers.Sequencer;
 import quire.feature.transactions.protocol.Decision;
 import quire.feature.transactions.protocol.TransactionMessage;
 import quire.model.JournalMessage;
+import quire.model.OffsetRange;
 import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
-import quire.model.metadata.Topic;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
@@ -22,9 +21,11 @@ import quire.spi.NodeContext;
 /** One replica's part in its partitions' transactions. While it leads, it carries out their coordinators' decisions, and makes none. */
 public final class JournalTransactions implements JournalPart {
     /** See {@link quire.spi.Partitions#read}. */
-public interface ScanReader { CompletableFuture<List<BatchBytes>> read(long offset, int maxBytes); }
+    public interface ScanReader {
+        CompletableFuture<List<BatchBytes>> read(long offset, int maxBytes);
+    }
 
-private record Leader(
+    private record Leader(
             ControlLog log, TransactionWriter writer, TransactionGate gate, LingeringTransactions lingering) {}
 
     private final NodeContext node;
@@ -47,7 +48,8 @@ private record Leader(
         return leader.gate();
     }
 
-    /** See {@link quire.spi.Partitions#findAborts}. Any thread may call it, on a follower too. */ public CompletableFuture<Aborts> findAborts(OffsetRange range, ScanReader reader) {
+    /** See {@link quire.spi.Partitions#findAborts}. Any thread may call it, on a follower too. */
+    public CompletableFuture<Aborts> findAborts(OffsetRange range, ScanReader reader) {
         return searches.find(journal.replica().state(), range, reader);
     }
 
