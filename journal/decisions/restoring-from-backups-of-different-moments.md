@@ -11,6 +11,7 @@ Now half of the simulator's schedules with a bucket keep it as it is at a random
 | Reading, then a story | A queue counted unfinished messages beyond its restored partition's end |
 | 3 of 180 schedules, then 7 of 600 | The stated time was too late. It subtracted a journal's time from the wall clock, though the first stands still without a leader. It also took a catalog whose floor hadn't passed a backup as proof that the journal was idle. A floor is only a lower bound, and an idle journal may have uploads waiting |
 | 1 of 600 | A backup inherited its predecessor's stated time though it had shrunk. That went once a rebuilt map ended the inheritance |
+| 2 of 2,600 | Once maps could be rebuilt from the old prefix, one took a later object there, and served messages beyond the partition's end |
 | Fuzzing | A manifest with an empty copy threw an unchecked exception |
 
 ## Compacted partitions that move

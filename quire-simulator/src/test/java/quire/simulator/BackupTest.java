@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +31,18 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.bucket.PrefixOwner;
+import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectWriter;
+import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.read.TierVerifier.Cursor;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.status.TierInspector;
+import quire.model.OffsetRange;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.spi.BucketSettings;
+import quire.storage.Replica;
 
 /** Backups that are made amid faults, and what a new cluster gets from them. */
 class BackupTest {
@@ -166,21 +172,26 @@ class BackupTest {
         assertThat(old.bucketWatch().objectsHolding("shop.prices-0")).isEmpty();
     }
 
-    @Test
-    void aCompactedPartitionThatIsCleanedAndMovedBetweenTwoBackupsKeepsItsOldKeys() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCompactedPartitionThatIsCleanedAndMovedBetweenTwoBackupsKeepsItsOldKeys(boolean movesFirst) {
         var settings = new BucketSettings(500, 10_000, 16 << 10, 2 << 10, 1 << 20, 600_000);
         SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(settings).start();
         SimulatedPartition prices = old.createTopic(
                         "shop.prices", 1, Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"))
                 .getFirst();
         SimulatedPartition elsewhere = old.createPartition("shop.orders");
-        old.runFor(ofSeconds(25));
         Stream.of("tea=1", "tea=2", "jam=3")
                 .forEach(text -> prices.produce(text).awaitAcknowledged());
         old.runFor(ofSeconds(25));
-        prices.produce("egg=4").awaitAcknowledged();
-        old.runFor(ofSeconds(1));
+        // The backups of the journal that cleans it stop here.
+        String stalled = "/" + (movesFirst ? elsewhere : prices).journal() + "/";
 
+        old.bucket().refuse(key -> key.startsWith("backup/") && key.contains(stalled));
+
+        if (movesFirst) {
+            prices.moveTo(elsewhere.journal());
+        }
         old.administer(new AdminCommand.ConfigureTopic(
                 prices.topic().number(),
                 Map.of("min.compaction.lag.ms", "0", "max.compaction.lag.ms", "10"),
@@ -188,12 +199,45 @@ class BackupTest {
         old.runUntil(() -> prices.history.cleaning.cleanedEnd() > 0, ofSeconds(5));
         prices.moveTo(elsewhere.journal());
 
-        for (int seed = 1; seed <= 3; seed++) {
-            old.runFor(ofSeconds(seed * seed));
-            assertThat(readAll(restore(old, Long.MAX_VALUE, seed), "shop.prices")
-                            .values())
-                    .contains("tea=2", "jam=3", "egg=4");
-        }
+        old.runFor(ofSeconds(25));
+
+        assertThat(readAll(restore(old, Long.MAX_VALUE, 1), "shop.prices").values())
+                .contains("tea=2", "jam=3");
+    }
+
+    @Test
+    void aRebuiltMapLeavesOutTheMessagesThatCameAfterTheRestoredBackup() throws IOException {
+        SimulatedCluster old = SimulatedCluster.withNodes(3)
+                .bucket(new BucketSettings(60_000, 300, 16 << 10, 2 << 10, 1 << 20, 60_000))
+                .start();
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        write(orders);
+        old.runFor(ofSeconds(2));
+        long asOfMillis = old.wallMillis();
+        write(orders);
+        // As a merge would leave them.
+        Replica replica = requireNonNull(orders.leader().process()).store.replica(orders.journal());
+        var merged = new ObjectWriter(
+                new ObjectName(
+                        old.blueprint.clusterId, orders.journal(), orders.row().epoch(), 1, 1000),
+                2 << 10);
+        PieceKey piece = PieceKey.of(requireNonNull(replica.state().partition(orders.id())));
+        replica.read(new OffsetRange(orders.id(), 0, 2), 1 << 20).forEach(batch -> merged.add(piece, batch));
+        old.await(merged.finish().object().upload(old.bucket()));
+        SimulatedCluster restored = restore(old, asOfMillis, 1);
+
+        List<Run> runs = restored.bucketWatch()
+                .stateAt(restored.node(0), orders.journal())
+                .machine(Tiers.TYPE)
+                .map()
+                .runs();
+        assertThat(restored.bucket()
+                        .objects()
+                        .keySet()
+                        .removeIf(key -> key.endsWith(runs.getFirst().object().key())))
+                .isTrue();
+
+        assertThat(readAll(restored, "shop.orders")).containsOnlyKeys(0L);
     }
 
     @Test
@@ -320,6 +364,49 @@ class BackupTest {
         assertThatThrownBy(() -> restored.await(
                         PrefixOwner.claim(restored.bucket().under(remains.prefix()), remains.clusterId())))
                 .hasMessageContaining("has been taken over");
+    }
+
+    /** The times are in the default proportions, so 288 uploads stand for a day. */
+    @Test
+    void deletedTopicsThatShareObjectsAndCopiesWithOthersAreGoneFromTheBucketWithinADay() {
+        var settings = new BucketSettings(12 * 500, 500, 16 << 10, 2 << 10, 1 << 20, 144 * 500);
+        SimulatedCluster cluster =
+                SimulatedCluster.withNodes(3).bucket(settings).start();
+        List<SimulatedPartition> partitions = Stream.of("leaving", "staying")
+                .flatMap(tenant -> Stream.of("delete", "compact")
+                        .map(policy -> cluster.createTopic(tenant + "." + policy, 3, Map.of("cleanup.policy", policy))))
+                .flatMap(List::stream)
+                .toList();
+        cluster.runFor(ofSeconds(37));
+        partitions.forEach(this::write);
+        cluster.runFor(ofSeconds(2));
+        assertThat(cluster.bucketWatch().objectsHolding("leaving."))
+                .containsAnyElementsOf(cluster.bucketWatch().objectsHolding("staying.compact"))
+                .containsAnyElementsOf(cluster.bucketWatch().objectsHolding("staying.delete"));
+
+        Stream.of("leaving.delete", "leaving.compact")
+                .forEach(topic -> cluster.administer(new AdminCommand.DeleteTopic(
+                        partition(cluster, topic).topic().number())));
+        cluster.runFor(ofMillis(288 * settings.uploadMillis()));
+
+        assertThat(cluster.bucketWatch().objectsHolding("leaving.")).isEmpty();
+    }
+
+    @Test
+    void aRestoreUnderLoadLosesTwoUploadPeriodsAtMostAndSaysSo() {
+        var settings = new BucketSettings(3_600_000, 300_000, 1 << 20, 2 << 10, 1 << 20, 43_200_000);
+        SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(settings).start();
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        old.runFor(ofSeconds(2));
+        for (int second = 0; second < 890; second += 5) {
+            write(orders);
+            old.runFor(ofSeconds(5));
+        }
+
+        Remains.Restored restored = Remains.of(old).restore(-1, OptionalLong.empty(), UnaryOperator.identity());
+
+        assertThat(old.wallMillis() - restored.completeMillis()).isLessThan(2 * settings.uploadMillis());
+        assertThat(readAll(restored.cluster(), "shop.orders")).hasSizeGreaterThanOrEqualTo((890 - 600) / 5);
     }
 
     @Test

@@ -188,9 +188,13 @@ final class BackupWorkload implements Workload {
         Remains.takeOver(restored);
         BucketSettings settings = requireNonNull(restored.blueprint.bucket);
         restored.runFor(ofMillis(Timetable.of(settings).passMillis() + 2 * settings.backupMillis()));
-        if (!readAll(restored).equals(read)) {
-            throw world.violation("a restored cluster has other messages once it has taken over the old prefix");
-        }
+        readAll(restored).forEach((id, now) -> {
+            if (!now.equals(read.get(id))) {
+                throw world.violation(
+                        "a restored %s had offsets %s, and after the take-over %s",
+                        restored.partition(id), requireNonNull(read.get(id)).keySet(), now.keySet());
+            }
+        });
         restored.partitions().stream()
                 .map(partition -> partition.topic().number())
                 .distinct()

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quire.spi.Bucket;
@@ -45,6 +46,7 @@ public final class SimulatedBucket implements Bucket {
     private Consumer<String> beforeChanging = _ -> {};
     private Consumer<String> beforeDeleting = _ -> {};
     private Runnable onFault = () -> {};
+    private Predicate<String> refused = _ -> false;
     private long gets;
     private long puts;
 
@@ -55,6 +57,11 @@ public final class SimulatedBucket implements Bucket {
 
     public void inject(Fault fault, double shareOfCalls) {
         faults.put(fault, shareOfCalls);
+    }
+
+    /** PUTs of these keys fail from now on. */
+    public void refuse(Predicate<String> keys) {
+        refused = keys;
     }
 
     public void heal() {
@@ -104,6 +111,9 @@ public final class SimulatedBucket implements Bucket {
             throw new AssertionError(key + " was written again with other bytes");
         }
         return call(() -> {
+            if (refused.test(key)) {
+                throw new BucketException(Reason.UNAVAILABLE, "refused");
+            }
             if (strikes(Fault.LATE_PUT)) {
                 latePuts.add(() -> objects.put(key, whole.array()));
                 throw new BucketException(Reason.UNAVAILABLE, "timed out");

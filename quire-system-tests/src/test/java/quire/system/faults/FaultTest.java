@@ -61,7 +61,8 @@ class FaultTest {
         UPKEEP(MAINTENANCE, REPLACE_CONTROLLER),
         RESIZING(GROW_AND_SHRINK, DECOMMISSION, GONE_FOR_GOOD),
         MOVES_AND_PROCESSES(KILL_MID_MOVE, PAUSE_MID_MOVE, OLD_DISK_MID_MOVE),
-        MOVES_AND_EQUIPMENT(ISOLATE_MID_MOVE, CUT_MID_MOVE, POWER_CUT_MID_MOVE, POWER_CUT_ALL_MID_MOVE);
+        MOVES_AND_EQUIPMENT(ISOLATE_MID_MOVE, CUT_MID_MOVE, POWER_CUT_MID_MOVE, POWER_CUT_ALL_MID_MOVE),
+        FAILING_BUCKET(KILL_WHILE_BUCKET_HANGS, EMPTY_DISK_WHILE_BUCKET_IS_DOWN);
 
         final List<FaultKind> kinds;
 
@@ -72,16 +73,9 @@ class FaultTest {
 
     private static final List<FaultKind> AT_THE_CONTROLLER = List.of(REFUSAL_HEARD_LATE, PEER_PORT_CUT);
 
-    /** These run only in {@code bin/faults}. The split stalls writes for 8 s of the 10 allowed, and all take time. BucketTest has a failing bucket. */
-    private static final List<FaultKind> BY_HAND = List.of(
-            MINORITY_SPLIT,
-            READ_ERRORS,
-            READ_ERRORS_EVERYWHERE,
-            BUCKET_DOWN,
-            BUCKET_HANGS,
-            BUCKET_GARBLES,
-            KILL_WHILE_BUCKET_HANGS,
-            EMPTY_DISK_WHILE_BUCKET_IS_DOWN);
+    /** These run only in {@code bin/faults}. The split stalls writes for 8 s of the 10 allowed, and all take time. BucketTest has the bucket's three. */
+    private static final List<FaultKind> BY_HAND =
+            List.of(MINORITY_SPLIT, READ_ERRORS, READ_ERRORS_EVERYWHERE, BUCKET_DOWN, BUCKET_HANGS, BUCKET_GARBLES);
 
     @Test
     void everyKindOfFaultIsInSomeCase() {
@@ -129,6 +123,7 @@ class FaultTest {
 
     private static void assumePossible(List<FaultKind> kinds) {
         Set<Equipment> available = Equipment.available(Sandbox.isPermitted());
+        available.add(Equipment.BUCKET);
         for (FaultKind kind : kinds) {
             Optional<String> obstacle = kind.obstacle(available, NODES);
             obstacle.ifPresent(why -> System.err.println("Skipping " + kinds + ": " + why));
@@ -143,6 +138,9 @@ class FaultTest {
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--nodes", "" + NODES, "--kinds", names, "--dir", home.toString()));
 
+        if (kinds.contains(KILL_WHILE_BUCKET_HANGS)) {
+            arguments.addAll(List.of("--bucket", "--no-moves"));
+        }
         if (kinds.contains(GONE_FOR_GOOD)) {
             arguments.addAll(List.of("--set", "rebuild.grace.seconds=5"));
         }

@@ -99,6 +99,10 @@ final class MapRebuild {
                 .sorted(Extent.ORDER.thenComparing(BY_AGE))
                 .filter(extent ->
                         extent.span().endOffset() > start && extent.span().baseOffset() < localStart)
+                // A restored piece is all evicted, so a predecessor's extent that goes further has messages that were
+                // lost.
+                .filter(extent -> extent.place().object().clusterId() == term.clusterId()
+                        || extent.span().endOffset() <= localStart)
                 .forEachOrdered(extent -> {
                     if (extent.span().baseOffset() <= start
                             || byEnd.containsKey(extent.span().baseOffset())) {

@@ -72,6 +72,7 @@ final class LoneLeader {
 
     private final JournalTiering tiering;
     private final ControlLog log;
+    private final Map<String, Long> batchBytesByObject = new HashMap<>();
     private long appended;
     private long nowMillis = 1;
 
@@ -277,6 +278,20 @@ final class LoneLeader {
                 .isEqualTo(batches.getOrDefault(pieceId, List.of()).stream()
                         .map(Span::of)
                         .toList());
+    }
+
+    /** In all objects, retired or not. It leaves out the formats' own bytes, which tiny batches would exaggerate. */
+    long batchBytesInTheBucket() {
+        return bucket.objects().entrySet().stream()
+                .filter(object -> !object.getKey().startsWith("owner/"))
+                .mapToLong(object -> batchBytesByObject.computeIfAbsent(
+                        object.getKey(),
+                        key -> await(new ObjectReader(bucket)
+                                        .directory(ObjectName.parse(key).orElseThrow(), object.getValue().length))
+                                .stream()
+                                .mapToLong(extent -> extent.span().sizeBytes())
+                                .sum()))
+                .sum();
     }
 
     long bucketBytes() {

@@ -7,14 +7,18 @@ import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.Payload;
 import quire.model.metadata.Change;
 import quire.model.metadata.JournalKind;
@@ -145,6 +149,40 @@ class TieringAtScaleTest {
                 2.0 * everNamed.values().stream().mapToLong(Long::longValue).sum() / leader.state.retainedBytes();
         assertThat(mostExtents).isLessThanOrEqualTo(100 + days / 7);
         assertThat(uploads).isLessThan(mostUploads);
+    }
+
+    /** Backups hold a retired object for up to thirteen hours. A second topic that expires sooner has the objects rewritten. */
+    @ParameterizedTest
+    @CsvSource({"HOT, 7, 1.15", "QUIET, 7, 1.3", "QUIET, 2, 1.35"})
+    void withBackupsTheBucketHoldsLittleMoreThanIsLive(JournalKind kind, int secondKeptDays, double mostRatio) {
+        // As at the target, five minutes fill most of an object, and a quiet journal's extents are smaller than a
+        // block.
+        var leader = new LoneLeader(4 << 10, kind);
+        int partitions = 20;
+        List<Topic> topics = List.of(
+                leader.createTopic(partitions, ofDays(7)), leader.createTopic(partitions, ofDays(secondKeptDays)));
+        var positions = new ArrayDeque<>(Collections.nCopies(13 * 12, 0L));
+        leader.service.keepRetiredFrom(_ -> positions.getFirst());
+        double most = 0;
+        for (int upload = 1; upload <= 9 * 288; upload++) {
+            for (Topic topic : topics) {
+                long start = Math.max(0, upload - topic.retentionMillis() / LoneLeader.UPLOAD.toMillis());
+                List<Long> ids = IntStream.range(0, partitions)
+                        .mapToObj(topic::partitionId)
+                        .toList();
+                ids.forEach(id -> leader.write(id, 0));
+                leader.commit(new Payload.Trims(ids.stream()
+                        .map(id -> new Payload.Trim(id, start, start * BatchBytes.HEADER_BYTES, 0, 1))
+                        .toList()));
+            }
+            leader.runFor(LoneLeader.UPLOAD);
+            positions.remove();
+            positions.add(leader.state.position());
+            most = upload < 7 * 288
+                    ? 0
+                    : Math.max(most, (double) leader.batchBytesInTheBucket() / leader.state.retainedBytes());
+        }
+        assertThat(most).isBetween(1.0, mostRatio);
     }
 
     @Test
