@@ -73,6 +73,13 @@ def is_running(pid):
         return False
 
 
+def slow_flush(folder, micros, call="fdatasync"):
+    """Builds a library that makes the call take so long, and returns its path."""
+    library, source = str(Path(folder, "flush.so")), Path(__file__).with_name("flush.c")
+    subprocess.run(["gcc", "-O2", "-shared", "-fPIC", f"-DMICROS={micros}", f"-Dfdatasync={call}", "-o", library, source], check=True)
+    return library
+
+
 class PinnedCluster(Cluster):
     def __init__(self, options, cores_by_node, java_opts, secure=False, flush_micros=0, racks=0):
         """A flush is made to take flush_micros only if the data is in memory: a real disk's are left alone."""
@@ -82,11 +89,7 @@ class PinnedCluster(Cluster):
         self.tools = tempfile.TemporaryDirectory(prefix="rig-")
         environment = f"JAVA_OPTS={shlex.quote(f'{java_opts} {options.java_opts}')}"
         if flush_micros and is_in_memory(self.folder):
-            library, source = Path(self.tools.name, "flush.so"), Path(__file__).with_name("flush.c")
-            subprocess.run(
-                ["gcc", "-O2", "-shared", "-fPIC", f"-DMICROS={flush_micros}", "-o", library, source], check=True
-            )
-            environment += f" LD_PRELOAD={shlex.quote(str(library))}"
+            environment += f" LD_PRELOAD={shlex.quote(slow_flush(self.tools.name, flush_micros))}"
         # `quire cluster up` calls this as `quire node --id N ...`.
         rack = f" --set rack=rack$(($3 % {racks}))" if racks else ""
         self.launcher = Path(self.tools.name, "quire")
