@@ -96,7 +96,7 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
                             .await(led.read(partition.topic(), route, offset, 1 << 20)
                                     .exceptionally(_ -> List.of()))
                             .stream()
-                            .map(CommittedBatch::bytes)
+                            .map(batch -> requireWithin(partition, batch, led.nextOffset(route.pieceId())))
                             .filter(batch -> batch.baseOffset() < stable && offset < stable)
                             .toList();
                     Optional<Aborts> aborts = cluster.await(led.findAborts(partition.topic(), route, batches, offset)
@@ -115,6 +115,13 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
                 },
                 LIMIT);
         return records;
+    }
+
+    private static BatchBytes requireWithin(SimulatedPartition partition, CommittedBatch batch, long end) {
+        if (batch.endOffset() > end) {
+            throw partition.cluster.world.violation("a restored %s serves a batch beyond its end, %d", partition, end);
+        }
+        return batch.bytes();
     }
 
     private record Errand(SimulatedCluster cluster, UnaryOperator<RestoreStep> meddling) implements OperatorErrand {
