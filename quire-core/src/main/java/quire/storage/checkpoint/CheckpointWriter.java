@@ -65,6 +65,9 @@ public final class CheckpointWriter {
      */
     private record Encoded(JournalState state, long position, List<ByteBuffer> changes, ByteBuffer whole) {}
 
+    /** Changes since the last checkpoint, which have been taken from a state ahead of the draft. */
+    private record Taken(Seen until, List<ByteBuffer> changes) {}
+
     private final CheckpointFiles pair;
     private final DataFiles files;
     private final RunIndex index;
@@ -78,6 +81,8 @@ public final class CheckpointWriter {
 
     /** By replica key. */
     private final Map<Integer, Encoded> encodedAhead = new HashMap<>();
+
+    private final Map<Integer, Taken> takenAhead = new HashMap<>();
 
     private long nextSequence;
     /** Segments before this one were complete at the last checkpoint. */
@@ -194,23 +199,56 @@ public final class CheckpointWriter {
         return seen.get(contents.key()) instanceof Seen last && last.state == contents.state();
     }
 
+    /** Includes those that were taken ahead. */
     private List<ByteBuffer> takeChanges(ReplicaContents contents) {
         JournalState state = contents.state();
-        Seen taken = encodedAhead.get(contents.key()) instanceof Encoded ahead
+        Seen last = encodedAhead.get(contents.key()) instanceof Encoded ahead
                 ? new Seen(ahead.state, ahead.position)
                 : seen.get(contents.key());
-        return new Seen(state, state.position()).equals(taken)
-                ? List.of()
-                : List.of(ByteBuffer.wrap(state.takeChanges()));
+        List<ByteBuffer> earlier = List.of();
+        if (takenAhead.remove(contents.key()) instanceof Taken taken && taken.until.state == state) {
+            last = taken.until;
+            earlier = taken.changes;
+        }
+        return new Seen(state, state.position()).equals(last)
+                ? earlier
+                : concat(earlier, List.of(ByteBuffer.wrap(state.takeChanges())));
+    }
+
+    /** Does about so many bytes of the encoding that {@link #draft} would do. Returns whether little is left for that. */
+    boolean prepareSome(Inventory inventory, long carriedBytes, long enoughBytes) {
+        long before = wholeBytesAhead();
+        carrySome(inventory, Math.min(carriedBytes, before + enoughBytes));
+        long bytes = wholeBytesAhead() - before;
+        for (StoredReplica replica : replicas) {
+            ReplicaContents contents = replica.tail().contents();
+            if (bytes >= enoughBytes) {
+                return false;
+            }
+            if (!encodedAhead.containsKey(contents.key()) && !takenAhead.containsKey(contents.key())) {
+                var taken = new Taken(new Seen(contents.state(), replica.committedEnd()), takeChanges(contents));
+                takenAhead.put(contents.key(), taken);
+                bytes += taken.changes.stream().mapToLong(ByteBuffer::capacity).sum();
+            }
+        }
+        return true;
+    }
+
+    private void carrySome(Inventory inventory, long untilBytes) {
+        if (inventory.renewal.isGradual()) {
+            encodeSome(contents -> !inventory.renewal.carried().contains(contents.key()), untilBytes - wholeBytesAhead());
+        }
+    }
+
+    private long wholeBytesAhead() {
+        return encodedAhead.values().stream().mapToLong(encoded -> encoded.whole.capacity()).sum();
     }
 
     /** @param carriedBytes about how much of the states it adds to a new pair that is made gradually */
     Draft draft(Inventory inventory, long work, long carriedBytes) {
         encodeAhead(inventory, Long.MAX_VALUE);
+        carrySome(inventory, carriedBytes);
         Set<Integer> carried = inventory.renewal.carried();
-        if (inventory.renewal.isGradual()) {
-            encodeSome(contents -> !carried.contains(contents.key()), carriedBytes);
-        }
         TreeMap<Long, DataFile> dataFiles = new TreeMap<>();
         inventory.files.forEach(file -> dataFiles.put(file.address(), file));
         files.segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
@@ -242,6 +280,7 @@ public final class CheckpointWriter {
         }
         seen = nowSeen;
         encodedAhead.clear();
+        takenAhead.clear();
         var checkpoint = new Checkpoint(
                 log.identity(),
                 nextSequence++,

@@ -17,7 +17,7 @@ import quire.storage.runtime.TaskRunner;
  * <ol>
  *   <li>The background thread notes which files are in use, and which are {@link RetiredFiles}.
  *   <li>The engine thread notes the replicas' states. They are no older than the trims that retired those files.
- *       If it must encode several large states whole, it takes a tick for each.
+ *       If it must encode several large states whole, it takes a tick for each. While the log is busy, it spreads the rest over several flushes.
  *   <li>The log is flushed up to that moment.
  *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the retired files.
  * </ol>
@@ -30,6 +30,15 @@ public final class Checkpointer {
     /** In a JVM that has just started it costs far more, so this many call for a checkpoint however small they are. */
     private static final int MAX_RECORDS = 6000;
 
+    /** But not so often that checkpoints take much of a busy engine's time. */
+    private static final int LEAST_TICKS_FOR_RECORDS = 3;
+
+    /** With fewer, flushes are too rare to pace a draft, and few writes would meet a long turn. */
+    private static final int BUSY_RECORDS_PER_TICK = 10;
+
+    /** Encoding so much holds the engine for about a third of a millisecond. */
+    private static final int MOST_BYTES_PER_TURN = 64 << 10;
+
     private final CheckpointWriter writer;
     private final CheckpointFiles pair;
     private final LogWriter log;
@@ -39,8 +48,12 @@ public final class Checkpointer {
 
     private boolean running;
     private @Nullable Inventory awaitingStates;
+    private @Nullable Inventory awaitingTurn;
     private @Nullable Draft awaitingFlush;
     private @Nullable Draft awaitingSpace;
+    private long ticksSinceStart = LEAST_TICKS_FOR_RECORDS;
+    private long recordsAtLastTick;
+    private boolean isBusy;
     private long doneWork;
     private long doneRecords;
     private long cleanAtMillis;
@@ -81,7 +94,7 @@ public final class Checkpointer {
     }
 
     private boolean isTailLong() {
-        return replayWork() >= config.checkpointBytes() || log.records() - doneRecords >= MAX_RECORDS;
+        return replayWork() >= config.checkpointBytes() || (log.records() - doneRecords >= MAX_RECORDS && ticksSinceStart >= LEAST_TICKS_FOR_RECORDS);
     }
 
     private long work() {
@@ -89,7 +102,12 @@ public final class Checkpointer {
     }
 
     public void tick(long nowMillis, boolean isShortOfSpace) {
-        if (awaitingStates != null) {
+        ticksSinceStart++;
+        isBusy = log.records() - recordsAtLastTick >= BUSY_RECORDS_PER_TICK;
+        recordsAtLastTick = log.records();
+        if (awaitingTurn != null) {
+            draftSome(awaitingTurn);
+        } else if (awaitingStates != null) {
             draftSome(awaitingStates);
         }
         if (awaitingSpace != null) {
@@ -118,6 +136,11 @@ public final class Checkpointer {
     }
 
     public void noteFlush() {
+        if (awaitingTurn instanceof Inventory inventory) {
+            awaitingTurn = null;
+            // After the acknowledgements that this flush allows.
+            tasks.onEngine(() -> draftSome(inventory));
+        }
         Draft draft = awaitingFlush;
         if (draft != null && draft.checkpoint().logAddress() <= log.flushedAddress()) {
             awaitingFlush = null;
@@ -140,18 +163,24 @@ public final class Checkpointer {
 
     private void start() {
         running = true;
+        ticksSinceStart = 0;
         tasks.inBackground(() -> {
             Inventory inventory = writer.takeInventory();
             tasks.onEngine(() -> draftSome(inventory));
         });
     }
 
-    /** The rest waits for a tick. The engine runs dozens of tasks in a row, and would read no socket between these. */
+    /** The rest waits for a tick or a flush. The engine runs dozens of tasks in a row, and would read no socket between these. */
     private void draftSome(Inventory inventory) {
-        awaitingStates = inventory;
-        if (writer.encodeAhead(inventory, config.checkpointBytes() / 4)) {
-            awaitingStates = null;
-            awaitingFlush = writer.draft(inventory, work(), config.checkpointBytes() / 32);
+        awaitingStates = null;
+        awaitingTurn = null;
+        int carriedBytes = config.checkpointBytes() / 32;
+        if (!writer.encodeAhead(inventory, config.checkpointBytes() / 4)) {
+            awaitingStates = inventory;
+        } else if (isBusy && !writer.prepareSome(inventory, carriedBytes, Math.min(carriedBytes, MOST_BYTES_PER_TURN))) {
+            awaitingTurn = inventory;
+        } else {
+            awaitingFlush = writer.draft(inventory, work(), carriedBytes);
             log.flush();
             noteFlush();
         }

@@ -177,6 +177,7 @@ public final class LogStore implements Store {
         // All are brought up to date before any is announced, because the listener may append or drop.
         List<ReplicaContents> risen = replicas.noteFlush();
         checkpointer.noteFlush();
+        replicas.shedSomeMemory();
         for (ReplicaContents replica : risen) {
             if (!replica.isDropped()) {
                 tasks.flushed(replica.journal());

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -36,8 +36,9 @@ public final class StoredReplicas {
     private final RandomGenerator random;
     private final Function<ReplicaContents, PartitionReader> readers;
     private final LongConsumer onBatchWritten;
-    private final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
+    private final NavigableMap<Integer, StoredReplica> replicas = new TreeMap<>();
     private long deathsOfDropped;
+    private int lastShedJournal;
 
     /** @param onBatchWritten given the id of its partition, before the log has the batch */
     public StoredReplicas(
@@ -151,6 +152,15 @@ public final class StoredReplicas {
             segments.add(Objects.requireNonNull(files.holding(tail.address(position))));
         }
         return segments;
+    }
+
+    /** Does one replica's part of {@link #shedMemory}, in turn. A busy store calls it at each flush, which keeps its ticks short. */
+    public void shedSomeMemory() {
+        var next = replicas.higherEntry(lastShedJournal);
+        lastShedJournal = next == null ? Integer.MIN_VALUE : next.getKey();
+        if (next != null) {
+            next.getValue().tail().contents().memtable().shed(cache.oldestAddress(), Integer.MAX_VALUE);
+        }
     }
 
     public void shedMemory(int cacheBytes) {

@@ -69,6 +69,32 @@ class LargeCheckpointTest {
     }
 
     @Test
+    void aBusyStoreTakesItsStatesChangesOverSeveralFlushesAndLosesNoWriteInBetween() throws IOException {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        var allocated = new LongSummaryStatistics();
+        for (ModelledJournal journal : workload.journals) {
+            journal.append(new Payload.OpenPartitions(
+                    LongStream.rangeClosed(1, PARTITIONS).boxed().toList()));
+            IntStream.range(0, 10).forEach(partition -> journal.produce(partition, 10));
+        }
+        workload.running().tick();
+
+        for (int flush = 0; flush < 10; flush++) {
+            workload.running().stepBackground();
+            long before = threads.getCurrentThreadAllocatedBytes();
+            workload.running().drainForeground();
+            allocated.accept(threads.getCurrentThreadAllocatedBytes() - before);
+            for (ModelledJournal journal : workload.journals) {
+                journal.produce(flush, 10);
+            }
+        }
+
+        assertThat(allocated.getMax()).isLessThan(allocated.getSum() * 3 / 4);
+        workload.running().drain();
+        workload.crashAndCheck();
+    }
+
+    @Test
     void aNewFileThatEndsAfterSomeOfItsStatesIsPassedOver() throws IOException {
         String unfinished = "0fffffffffffffff-a.checkpoint";
         var firstFrame =
