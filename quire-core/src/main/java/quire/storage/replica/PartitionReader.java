@@ -155,7 +155,7 @@ public final class PartitionReader {
                     new IndexQuery(replica.key(), partitionId, from, timeMillis, bytesBefore, epoch, IndexQuery.ANY);
             // Where a partition is written seldom, the answer is near its start, and a walk takes half the seeks.
             try {
-                Walk walk = new Walk(retained, from);
+                Walk walk = new Walk(retained, from, recentOrAll(partitionId, from));
                 for (int i = 0; i < BATCHES_WALKED && walk.offset < retained.to(); i++) {
                     IndexEntry entry = walk.next();
                     if (query.selects(entry)) {
@@ -170,6 +170,15 @@ public final class PartitionReader {
             }
             return search(query, retained);
         });
+    }
+
+    /** Spares a search of every run, for a caller that doesn't care which copy of a batch an entry points to. */
+    private IndexCursor recentOrAll(long partitionId, long offset) throws IOException {
+        IndexQuery query = IndexQuery.from(replica.key(), partitionId, offset);
+        Memtable memtable = replica.memtable();
+        return memtable.seekCommitted(query).next() instanceof IndexEntry first && first.baseOffset() <= offset
+                ? memtable.seekCommitted(query).filter(registry::isLive)
+                : seek(query);
     }
 
     private @Nullable BatchInfo search(IndexQuery query, OffsetRange retained) throws IOException {
@@ -349,8 +358,12 @@ public final class PartitionReader {
         private long offset;
 
         Walk(OffsetRange retained, long offset) throws IOException {
+            this(retained, offset, seek(IndexQuery.from(replica.key(), retained.partitionId(), offset)));
+        }
+
+        Walk(OffsetRange retained, long offset, IndexCursor entries) {
             this.retained = retained;
-            this.entries = seek(IndexQuery.from(replica.key(), retained.partitionId(), offset));
+            this.entries = entries;
             this.offset = offset;
         }
 
