@@ -88,6 +88,7 @@ class PinnedCluster(Cluster):
         # Not beside the data, where programs may be forbidden to run.
         self.tools = tempfile.TemporaryDirectory(prefix="rig-")
         environment = f"JAVA_OPTS={shlex.quote(f'{java_opts} {options.java_opts}')}"
+        environment += f" QUIRE_CORES={len(set().union(*cores_by_node)) // len(cores_by_node)}"
         if flush_micros and is_in_memory(self.folder):
             environment += f" LD_PRELOAD={shlex.quote(slow_flush(self.tools.name, flush_micros))}"
         # `quire cluster up` calls this as `quire node --id N ...`.

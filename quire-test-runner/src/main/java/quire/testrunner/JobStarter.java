@@ -18,7 +18,7 @@ final class JobStarter {
             "-XX:CICompilerCount=3",
             "-XX:+TieredCompilation");
 
-    /** On one core the compiler takes its time from the test. These are the flags that the launcher gives to nodes. */
+    /** On one core the compiler takes its time from the test. These are the flags that the launcher gives to crowded nodes. */
     private static final List<String> LESS_INLINING =
             List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=6");
 
@@ -83,6 +83,8 @@ final class JobStarter {
         var builder = new ProcessBuilder(machine.isolated(command))
                 .directory(job.module().directory().toFile());
         builder.environment().put("JAVA_OPTS", String.join(" ", flags));
+        // A job's nodes share its few cores, so they must not spend them on compiling.
+        builder.environment().put("QUIRE_CORES", "2");
         builder.environment().put("QUIRE_TEST_CORES", "" + cores);
         builder.environment().put("QUIRE_TEST_BUILT", "true");
         builder.environment().put("TMPDIR", files.scratch().toString());

@@ -63,6 +63,7 @@ public final class LocalNode {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(layout.log(id).toFile()));
         builder.environment().put("JAVA_OPTS", javaOptions());
+        builder.environment().putIfAbsent("QUIRE_CORES", String.valueOf(shareOfCores()));
         try {
             Process started = builder.start();
             child = started;
@@ -79,11 +80,13 @@ public final class LocalNode {
         }
     }
 
-    /** Each node sizes its thread pools for its share of the machine's cores, not for all of them. */
+    /** Each node sizes its thread pools and its compiler's work for its share of the machine's cores, not for all of them. */
+    private int shareOfCores() {
+        return Math.max(2, Runtime.getRuntime().availableProcessors() / layout.nodes());
+    }
+
     private String javaOptions() {
-        int cores = Runtime.getRuntime().availableProcessors();
-        int share = Math.max(2, cores / layout.nodes());
-        return "-XX:ActiveProcessorCount=" + share + " " + System.getenv().getOrDefault("JAVA_OPTS", "");
+        return "-XX:ActiveProcessorCount=" + shareOfCores() + " " + System.getenv().getOrDefault("JAVA_OPTS", "");
     }
 
     public boolean isRunning() {
