@@ -7,8 +7,10 @@ from pathlib import Path
 
 THREAD_GROUPS = {
     "engine": "engine",
+    "hot": "hot-links",
     "flusher": "flusher",
     "storage": "storage",
+    "maintenance": "maintenance",
     "front": "kafka|client",
     "jit": "C[12] Compiler",
     "gc": "GC Thread|G1 |ZWorker|ZDriver|ZDirector|Shenandoah|VM Thread",

@@ -16,6 +16,9 @@ public final class Cadence {
     /** For a machine that is short of CPU, where queueing for a core would cost more than the wait does. */
     static final long LONGEST_PERIOD_NANOS = 3_500_000;
 
+    /** Hot journals' entries then gather for this long too. Their tenants' limit is a second, and quiet tenants' is 50 ms. */
+    static final long LONGEST_HOT_DELAY_NANOS = 20_000_000;
+
     /** Parts of its time for which the engine's thread may wait for a core. Between them, rounds grow. */
     private static final double RELAXED_WAITING = 0.1;
 
@@ -32,12 +35,16 @@ public final class Cadence {
     /** Rides out a pause of the other nodes or of the clients. */
     private static final int MOST_THIN_REVIEWS = 4;
 
+    /** Pauses are longer where CPU is short, which is just where ending the rounds would make them worse. */
+    private static final int MOST_THIN_REVIEWS_IF_SHORT = 25;
+
     private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LONGEST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final LongAdder events = new LongAdder();
     private volatile boolean isInRounds;
     private volatile long roundNanos = USUAL_PERIOD_NANOS;
+    private volatile long hotDelayNanos;
     private double waitingPart;
     private int thinReviewsLeft;
     private long untilTrialNanos;
@@ -46,6 +53,10 @@ public final class Cadence {
     /** 0 while each event is served at once. */
     long periodNanos() {
         return isInRounds ? roundNanos : 0;
+    }
+
+    long hotDelayNanos() {
+        return isInRounds ? hotDelayNanos : 0;
     }
 
     /** So many sockets were ready. Any loop may call it. */
@@ -62,8 +73,10 @@ public final class Cadence {
             untilTrialNanos -= elapsedNanos;
             isInRounds = untilTrialNanos <= 0 && seen * roundNanos >= EVENTS_FOR_A_TRIAL * elapsedNanos;
         } else if (seen > (long) LEAST_EVENTS_PER_ROUND * rounds) {
-            thinReviewsLeft = Math.min(thinReviewsLeft + 1, MOST_THIN_REVIEWS);
-            delayNanos = thinReviewsLeft == MOST_THIN_REVIEWS ? FIRST_DELAY_NANOS : delayNanos;
+            thinReviewsLeft = Math.min(
+                    thinReviewsLeft + 1,
+                    roundNanos > USUAL_PERIOD_NANOS ? MOST_THIN_REVIEWS_IF_SHORT : MOST_THIN_REVIEWS);
+            delayNanos = thinReviewsLeft >= MOST_THIN_REVIEWS ? FIRST_DELAY_NANOS : delayNanos;
         } else if (thinReviewsLeft > 0) {
             thinReviewsLeft--;
         } else {
@@ -82,5 +95,6 @@ public final class Cadence {
         waitingPart += (part - waitingPart) / REVIEWS_REMEMBERED;
         double shortage = Math.clamp((waitingPart - RELAXED_WAITING) / (TIGHT_WAITING - RELAXED_WAITING), 0, 1);
         roundNanos = USUAL_PERIOD_NANOS + (long) (shortage * (LONGEST_PERIOD_NANOS - USUAL_PERIOD_NANOS));
+        hotDelayNanos = (long) (shortage * LONGEST_HOT_DELAY_NANOS);
     }
 }

@@ -7,10 +7,16 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop for clients. Either its own thread runs it, or that one sleeps while the {@link EngineLoop}'s does. The whole
+ * An event loop for clients, or for hot journals' connections. Either its own thread runs it, or that one sleeps while the {@link EngineLoop}'s does. The whole
  * loop changes thread, with its sockets, tasks and timers, so its connections notice nothing.
  */
 public final class ClientLoop extends PacedLoop {
+    /** It decides when in a round the loop's sockets are read. */
+    enum Serves {
+        CLIENTS,
+        PEERS
+    }
+
     private enum State {
         ON_OWN_THREAD,
         /** Its own thread has yet to finish a turn. */
@@ -21,14 +27,25 @@ public final class ClientLoop extends PacedLoop {
     /** Tasks that keep adding others must not hold the engine's thread. */
     private static final int TASK_GENERATIONS = 2;
 
+    /** A loop that finds nothing so often sleeps until it is needed, even during rounds. */
+    private static final int MOST_EMPTY_POLLS = 20;
+
     private final Cadence cadence;
+    private final Serves serves;
     private final AtomicReference<State> state = new AtomicReference<>(State.ON_OWN_THREAD);
 
     /** The engine's thread, but only during this loop's work: its calls from within the engine's work must be queued. */
     private @Nullable Thread borrowed;
 
+    private long emptyPolls;
+
     public ClientLoop(IoEventLoopGroup group, Executor threads, Cadence cadence) {
+        this(group, threads, cadence, Serves.CLIENTS);
+    }
+
+    ClientLoop(@Nullable IoEventLoopGroup group, Executor threads, Cadence cadence, Serves serves) {
         super(group, threads);
+        this.serves = serves;
         this.cadence = cadence;
     }
 
@@ -46,18 +63,23 @@ public final class ClientLoop extends PacedLoop {
             return;
         }
         long periodNanos = cadence.periodNanos();
-        if (periodNanos == 0) {
-            cadence.count(runIo());
+        if (periodNanos == 0 || emptyPolls >= MOST_EMPTY_POLLS) {
+            count(runIo());
             runTasks();
             return;
         }
         // Twice a round, as the engine's thread would come.
         long endNanos = System.nanoTime() + periodNanos / 2;
-        cadence.count(pollSockets());
+        count(pollSockets());
         runTasks();
         if (!hasTasks() && !hasScheduledTasks()) {
             restUntil(endNanos);
         }
+    }
+
+    private void count(int readySockets) {
+        cadence.count(readySockets);
+        emptyPolls = readySockets == 0 ? emptyPolls + 1 : 0;
     }
 
     void invite() {
@@ -77,7 +99,10 @@ public final class ClientLoop extends PacedLoop {
         return state.get() == State.ON_ENGINE_THREAD;
     }
 
-    void readRequests() {
+    void readIf(Serves due) {
+        if (serves != due) {
+            return;
+        }
         borrowed = Thread.currentThread();
         cadence.count(pollSockets());
         borrowed = null;

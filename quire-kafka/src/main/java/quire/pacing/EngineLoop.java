@@ -1,10 +1,12 @@
 package quire.pacing;
 
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -24,24 +26,45 @@ public final class EngineLoop extends PacedLoop {
     /** The part of a round for which its second step waits for the flush. */
     private static final double FLUSH_PATIENCE = 0.6;
 
+    /** After a round of so many periods, the loop doesn't wait for flushes until it has caught up. */
+    private static final double OVERRUN = 1.5;
+
     private final Cadence cadence;
     private final GuestLoops guests = new GuestLoops();
     private long reviewedNanos = System.nanoTime();
     private long cpuNanosAtReview;
     private int rounds;
+    private boolean isBehind;
     private final AtomicInteger unfinishedFlushes = new AtomicInteger();
     private final Queue<Runnable> heldFlushes = new ArrayDeque<>();
     private boolean holdsFlushes;
     private volatile boolean awaitsFlush;
 
     public EngineLoop(String threadName, Cadence cadence) {
-        super(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)));
+        super(null, threadNamed(threadName));
         this.cadence = cadence;
     }
 
     /** From now on this loop's thread runs that one too, whenever it pays. Any thread may call it. */
     public void adopt(ClientLoop loop) {
         guests.add(loop);
+    }
+
+    /** Another loop for sockets to other nodes, which this one's thread likewise runs whenever it pays. */
+    public EventLoop newLoopForPeers(String threadName) {
+        var loop = new ClientLoop(null, threadNamed(threadName), cadence, ClientLoop.Serves.PEERS);
+        adopt(loop);
+        terminationFuture().addListener(_ -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
+        return loop;
+    }
+
+    /** For how long hot journals' entries should gather before they are sent. It is 0 unless the machine is short of CPU. */
+    public long hotDelayNanos() {
+        return cadence.hotDelayNanos();
+    }
+
+    private static Executor threadNamed(String name) {
+        return new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true));
     }
 
     /** Gives the thread that flushes the log its tasks at the start of a round, and lets the round go on when they end. */
@@ -92,19 +115,23 @@ public final class EngineLoop extends PacedLoop {
     private void round(long startNanos, long periodNanos) {
         rounds++;
         cadence.count(pollSockets());
+        guests.forEachHosted(guest -> guest.readIf(ClientLoop.Serves.PEERS));
         runTasks();
         releaseFlushes();
         guests.forEachHosted(ClientLoop::answer);
 
-        awaitsFlush = true;
-        restUntil(startNanos + (long) (FLUSH_PATIENCE * periodNanos), () -> unfinishedFlushes.get() > 0);
-        awaitsFlush = false;
+        if (!isBehind) {
+            awaitsFlush = true;
+            restUntil(startNanos + (long) (FLUSH_PATIENCE * periodNanos), () -> unfinishedFlushes.get() > 0);
+            awaitsFlush = false;
+        }
 
         holdsFlushes = true;
-        guests.forEachHosted(ClientLoop::readRequests);
+        guests.forEachHosted(guest -> guest.readIf(ClientLoop.Serves.CLIENTS));
         cadence.count(pollSockets());
         runTasks();
         guests.forEachHosted(ClientLoop::answer);
+        isBehind = System.nanoTime() - startNanos > (isBehind ? periodNanos : OVERRUN * periodNanos);
         restUntil(startNanos + periodNanos);
     }
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * request, and the sender pays too. After a rest, one turn serves all that came meanwhile.
  */
 abstract class PacedLoop extends SingleThreadIoEventLoop {
-    /** Netty's own limit on running tasks without a look at the sockets. */
-    private static final long TASK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Other loops may add tasks as fast as they are run, and the sockets must still be read. */
+    private static final long TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** A rest ends about this late even if a core is free. */
     private static final long WAKING_NANOS = 100_000;

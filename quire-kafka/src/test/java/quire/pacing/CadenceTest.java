@@ -46,6 +46,25 @@ class CadenceTest {
         assertThat(periodAfterWaiting(0.05, 100)).isEqualTo(Cadence.USUAL_PERIOD_NANOS);
     }
 
+    @Test
+    void hotEntriesGatherOnlyWhileTheMachineIsShortOfCpu() {
+        reviewsInRounds(10, 8000, 8000);
+        assertThat(cadence.hotDelayNanos()).isZero();
+
+        periodAfterWaiting(0.4, 100);
+
+        assertThat(cadence.hotDelayNanos()).isEqualTo(Cadence.LONGEST_HOT_DELAY_NANOS);
+    }
+
+    @Test
+    void aLongPauseOfTheOtherNodesDoesNotEndTheRoundsWhileTheMachineIsShortOfCpu() {
+        periodAfterWaiting(0.4, 100);
+        reviewsInRounds(100, 8000, 8000);
+
+        assertThat(reviewsInRounds(20, 0, 0)).isEqualTo(20);
+        assertThat(reviewsInRounds(100, 0, 0)).isLessThan(10);
+    }
+
     private long periodAfterWaiting(double part, int reviews) {
         for (int i = 0; i < reviews; i++) {
             cadence.onWaitForCore(part);

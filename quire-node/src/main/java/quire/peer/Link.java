@@ -30,6 +30,10 @@ final class Link {
     private @Nullable ByteBuf pending;
     private @Nullable Address dialledAt;
     private boolean dialling;
+
+    /** The connection has yet to reach the {@link HotLoop}. */
+    private boolean isMoving;
+
     private long redialNanos = System.nanoTime();
     private int checksLeft;
 
@@ -50,10 +54,7 @@ final class Link {
 
     void send(Message message) {
         dialIfDue();
-        boolean hasRoom = channel != null
-                ? channel.isWritable() && (outlet == null || outlet.hasRoom())
-                : dialling && (pending == null || pending.readableBytes() < MAX_BYTES_WHILE_DIALLING);
-        if (!hasRoom) {
+        if (!hasRoom()) {
             return;
         }
         int expectedBytes = Frames.expectedBytes(message);
@@ -71,8 +72,15 @@ final class Link {
         }
     }
 
+    private boolean hasRoom() {
+        if (channel != null && !isMoving) {
+            return channel.isWritable() && (outlet == null || outlet.hasRoom());
+        }
+        return (dialling || channel != null) && (pending == null || pending.readableBytes() < MAX_BYTES_WHILE_DIALLING);
+    }
+
     void flush() {
-        if (channel != null && pending != null) {
+        if (channel != null && !isMoving && pending != null) {
             ByteBuf frames = pending;
             usualBytes = Math.clamp(frames.readableBytes(), usualBytes - usualBytes / 16, FLUSH_BYTES);
             pending = null;
@@ -152,14 +160,23 @@ final class Link {
         peer = null;
         if (lane == Message.Lane.HOT) {
             Sockets.preferCubic(connected);
+            isMoving = true;
         }
         if (lane.isPaced()) {
             outlet = links.shaper().open(node, connected);
         } else if (lane == Message.Lane.DATA) {
             links.shaper().forgetDelays(node);
         }
-        connected.closeFuture().addListener(_ -> onClosed(connected));
+        links.whenClosed(connected, () -> onClosed(connected));
+        PeerReader.whenSettled(connected, () -> onSettled(connected));
         flush();
+    }
+
+    private void onSettled(Channel settled) {
+        if (channel == settled) {
+            isMoving = false;
+            flush();
+        }
     }
 
     private void onClosed(Channel closed) {

@@ -2,7 +2,6 @@ package quire.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.model.Message;
 import quire.model.Network;
@@ -24,6 +24,7 @@ import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.pacing.EngineLoop;
 import quire.peer.PeerReader.Hearing;
 import quire.peer.shaping.Shaper;
 import quire.protocol.LinkMessage;
@@ -68,7 +69,8 @@ public final class PeerLinks implements Network {
         }
     }
 
-    private final EventLoop loop;
+    private final EngineLoop loop;
+    private final HotLoop hotLoop;
     private final Member self;
     private final Address address;
     private final Map<Integer, Address> seeds;
@@ -84,6 +86,7 @@ public final class PeerLinks implements Network {
     private final Map<Integer, Address> addresses;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
+    private final ArrayDeque<Link> gathering = new ArrayDeque<>();
     /** The connections of processes that have a running node's id, kept only to tell them so. */
     private final Map<Member, Channel> duplicates = new HashMap<>();
 
@@ -95,7 +98,7 @@ public final class PeerLinks implements Network {
 
     /** @param seeds the controllers, whose addresses are known before any metadata is */
     public PeerLinks(
-            EventLoop loop,
+            EngineLoop loop,
             Member self,
             Address address,
             String bindHost,
@@ -103,6 +106,7 @@ public final class PeerLinks implements Network {
             Map<Integer, Address> seeds,
             Receiver receiver) {
         this.loop = loop;
+        this.hotLoop = new HotLoop(loop.newLoopForPeers("hot-links"), loop);
         this.self = self;
         this.address = address;
         this.seeds = Map.copyOf(seeds);
@@ -227,14 +231,22 @@ public final class PeerLinks implements Network {
 
     /** All that one turn sends to a node goes in one write. */
     void flushSoon(Link link) {
-        if (unflushed.isEmpty()) {
-            loop.execute(this::flush);
+        long delayNanos = link.lane == Message.Lane.HOT ? loop.hotDelayNanos() : 0;
+        if (delayNanos == 0) {
+            if (unflushed.isEmpty()) {
+                loop.execute(() -> flush(unflushed));
+            }
+            unflushed.add(link);
+        } else {
+            if (gathering.isEmpty()) {
+                loop.schedule(() -> flush(gathering), delayNanos, TimeUnit.NANOSECONDS);
+            }
+            gathering.add(link);
         }
-        unflushed.add(link);
     }
 
-    private void flush() {
-        for (Link link = unflushed.poll(); link != null; link = unflushed.poll()) {
+    private static void flush(ArrayDeque<Link> due) {
+        for (Link link = due.poll(); link != null; link = due.poll()) {
             link.flush();
         }
     }
@@ -382,6 +394,25 @@ public final class PeerLinks implements Network {
     private static void probe(Link link) {
         link.send(new LinkMessage.DelayProbe(System.nanoTime()));
         link.flush();
+    }
+
+    boolean isProvisional(Channel channel) {
+        return provisional.contains(channel);
+    }
+
+    /** Runs the task on the loop, whichever has the connection by then. */
+    void whenClosed(Channel channel, Runnable task) {
+        channel.closeFuture().addListener(_ -> {
+            if (channel.eventLoop() == loop) {
+                task.run();
+            } else {
+                loop.execute(task);
+            }
+        });
+    }
+
+    HotLoop hotLoop() {
+        return hotLoop;
     }
 
     Shaper shaper() {

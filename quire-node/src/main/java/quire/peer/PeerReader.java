@@ -2,10 +2,12 @@ package quire.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,10 +47,22 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     /** The start of a frame that came in several reads. Others are decoded where they were read. */
     private ByteBuf partial = Unpooled.EMPTY_BUFFER;
 
+    /** Set once the connection has left the engine's loop for the {@link HotLoop}. */
+    private HotLoop.@Nullable Relay relay;
+
+    private final CompletableFuture<@Nullable Void> settled = new CompletableFuture<>();
+
     /** @param dialled the link that made this connection, or null if it was accepted */
     PeerReader(PeerLinks links, @Nullable Link dialled) {
         this.links = links;
         this.dialled = dialled;
+    }
+
+    /** For the engine's loop. Runs the task there once the connection has been greeted, and is on the loop that keeps it. */
+    static void whenSettled(Channel channel, Runnable task) {
+        if (channel.pipeline().get(PeerReader.class) instanceof PeerReader reader) {
+            reader.settled.thenRun(task);
+        }
     }
 
     @Override
@@ -69,12 +83,13 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+        Frames frames = relay == null ? links.frames() : links.hotLoop().frames;
         try {
             while (context.channel().isOpen() && in.isReadable()) {
                 int maxBytes = peer == null ? MAX_GREETING_BYTES : MessageCodec.MAX_BYTES;
-                if (!partial.isReadable() && links.frames().read(in, maxBytes) instanceof ByteReader body) {
+                if (!partial.isReadable() && frames.read(in, maxBytes) instanceof ByteReader body) {
                     onFrame(context, body);
-                } else if (links.frames().read(gather(in, maxBytes), maxBytes) instanceof ByteReader body) {
+                } else if (frames.read(gather(in, maxBytes), maxBytes) instanceof ByteReader body) {
                     onFrame(context, body);
                     dropPartial();
                 }
@@ -90,7 +105,8 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     private ByteBuf gather(ByteBuf in, int maxBytes) {
         int missing = Frames.missingBytes(partial, maxBytes);
         if (partial.writableBytes() < missing && partial.capacity() < MOST_RESERVED_BYTES) {
-            ByteBuf larger = links.buffers().take(Math.min(partial.readableBytes() + missing, MOST_RESERVED_BYTES));
+            FrameBuffers buffers = relay == null ? links.buffers() : links.hotLoop().buffers;
+            ByteBuf larger = buffers.take(Math.min(partial.readableBytes() + missing, MOST_RESERVED_BYTES));
             larger.writeBytes(partial);
             dropPartial();
             partial = larger;
@@ -114,12 +130,31 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
             Greeting greeting = Greeting.read(body);
             peer = greeting.from();
             hearing = links.onGreeting(context.channel(), greeting, dialled);
+            settle(context.channel(), greeting.lane());
         } else if (hearing != Hearing.NOTHING) {
             deliver(peer, body);
         }
     }
 
+    /** A provisional connection stays, since closing it must take effect at once. */
+    private void settle(Channel channel, Message.Lane lane) {
+        if (lane == Message.Lane.HOT && hearing == Hearing.EVERYTHING && !links.isProvisional(channel)) {
+            links.hotLoop().takeOver(channel, opened -> relay = opened, () -> settled.complete(null));
+        } else {
+            settled.complete(null);
+        }
+    }
+
+    private void onEngine(int bytes, Runnable delivery) {
+        if (relay == null) {
+            delivery.run();
+        } else {
+            relay.pass(bytes, delivery);
+        }
+    }
+
     private void deliver(Member from, ByteReader body) {
+        int bytes = body.remainingBytes();
         Message message;
         try {
             message = MessageCodec.read(body);
@@ -131,12 +166,13 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         } catch (NewerFormatException e) {
             if (hearing == Hearing.EVERYTHING) {
-                links.receiver().fail("can't follow node " + from.node() + ": " + e.getMessage());
+                onEngine(
+                        bytes, () -> links.receiver().fail("can't follow node " + from.node() + ": " + e.getMessage()));
             }
             return;
         }
         if (hearing == Hearing.EVERYTHING || message instanceof ControlMessage.Hello) {
-            links.deliver(from, message);
+            onEngine(bytes, () -> links.deliver(from, message));
         }
     }
 

@@ -2,7 +2,6 @@ package quire.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
@@ -135,7 +134,7 @@ class BlankNodeTest {
     private final class Peer implements PeerLinks.Receiver {
         final Set<Member> heard = ConcurrentHashMap.newKeySet();
         final Set<Long> calledBy = ConcurrentHashMap.newKeySet();
-        final EventLoop loop = new EngineLoop("peer", new Cadence());
+        final EngineLoop loop = new EngineLoop("peer", new Cadence());
         final Member self;
         final PeerLinks links;
         volatile long votersClusterId;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -219,6 +218,33 @@ class PeerLinksTest {
     }
 
     @Test
+    void hotEntriesThatOutrunTheEngineAllReachItsLoopInOrder() throws Exception {
+        Peer two = new Peer(2, 20, 5);
+        Peer one = leaderOfAHotJournalThatHasReached(two);
+        int count = HotLoop.MOST_UNDELIVERED_BYTES / 1_000_000 + 8;
+
+        one.loop.execute(() ->
+                IntStream.rangeClosed(1, count).forEach(position -> one.links.send(2, append(0, position, 1_000_000))));
+
+        for (int position = 1; position <= count; position++) {
+            assertThat(two.seen.poll(30, TimeUnit.SECONDS)).isEqualTo("append 0/" + position);
+        }
+    }
+
+    @Test
+    void aHotConnectionThatBreaksIsReportedAndMadeAgain() throws Exception {
+        Peer two = new Peer(2, 20, 5);
+        Peer one = leaderOfAHotJournalThatHasReached(two);
+
+        two.stop();
+        Peer restarted = new Peer(2, 21, 5);
+        one.await("broken 2");
+        one.links.send(2, append(0, 1, 100));
+
+        restarted.await("append 0/1");
+    }
+
+    @Test
     void framesOfEverySizeArriveWholeAndInOrder() throws Exception {
         Peer one = new Peer(1, 10, 5);
         Peer two = new Peer(2, 20, 5);
@@ -359,7 +385,7 @@ class PeerLinksTest {
 
     private final class Peer implements PeerLinks.Receiver {
         final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-        private final EventLoop loop = new EngineLoop("peer", new Cadence());
+        private final EngineLoop loop = new EngineLoop("peer", new Cadence());
         private final long clusterId;
         private final PeerLinks links;
 
@@ -403,6 +429,7 @@ class PeerLinksTest {
 
         @Override
         public void receive(Member from, Message message) {
+            assertThat(loop.inEventLoop()).isTrue();
             seen.add(
                     message instanceof ReplicationMessage.Append append
                             ? "append " + append.journal() + "/" + append.position()
@@ -411,6 +438,7 @@ class PeerLinksTest {
 
         @Override
         public void broken(Member peer) {
+            assertThat(loop.inEventLoop()).isTrue();
             seen.add("broken " + peer.node());
         }
 

@@ -86,7 +86,8 @@ public final class LocalNode {
     }
 
     private String javaOptions() {
-        return "-XX:ActiveProcessorCount=" + shareOfCores() + " " + System.getenv().getOrDefault("JAVA_OPTS", "");
+        return "-XX:ActiveProcessorCount=" + shareOfCores() + " "
+                + System.getenv().getOrDefault("JAVA_OPTS", "");
     }
 
     public boolean isRunning() {

@@ -41,6 +41,10 @@ public final class ByteReader {
         return buffer.position() == end;
     }
 
+    public int remainingBytes() {
+        return end - buffer.position();
+    }
+
     public byte int8() {
         return isPresent(1) ? buffer.get() : 0;
     }
@@ -160,7 +164,7 @@ public final class ByteReader {
     }
 
     private void need(long bytes) {
-        int remaining = end - buffer.position();
+        int remaining = remainingBytes();
         if (bytes < 0 || bytes > remaining) {
             throw new MalformedException("expected " + bytes + " more bytes, but " + remaining + " remain");
         }

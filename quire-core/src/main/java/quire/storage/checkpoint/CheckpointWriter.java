@@ -236,12 +236,15 @@ public final class CheckpointWriter {
 
     private void carrySome(Inventory inventory, long untilBytes) {
         if (inventory.renewal.isGradual()) {
-            encodeSome(contents -> !inventory.renewal.carried().contains(contents.key()), untilBytes - wholeBytesAhead());
+            encodeSome(
+                    contents -> !inventory.renewal.carried().contains(contents.key()), untilBytes - wholeBytesAhead());
         }
     }
 
     private long wholeBytesAhead() {
-        return encodedAhead.values().stream().mapToLong(encoded -> encoded.whole.capacity()).sum();
+        return encodedAhead.values().stream()
+                .mapToLong(encoded -> encoded.whole.capacity())
+                .sum();
     }
 
     /** @param carriedBytes about how much of the states it adds to a new pair that is made gradually */

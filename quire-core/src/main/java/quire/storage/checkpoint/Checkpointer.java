@@ -94,7 +94,8 @@ public final class Checkpointer {
     }
 
     private boolean isTailLong() {
-        return replayWork() >= config.checkpointBytes() || (log.records() - doneRecords >= MAX_RECORDS && ticksSinceStart >= LEAST_TICKS_FOR_RECORDS);
+        return replayWork() >= config.checkpointBytes()
+                || (log.records() - doneRecords >= MAX_RECORDS && ticksSinceStart >= LEAST_TICKS_FOR_RECORDS);
     }
 
     private long work() {
@@ -177,7 +178,8 @@ public final class Checkpointer {
         int carriedBytes = config.checkpointBytes() / 32;
         if (!writer.encodeAhead(inventory, config.checkpointBytes() / 4)) {
             awaitingStates = inventory;
-        } else if (isBusy && !writer.prepareSome(inventory, carriedBytes, Math.min(carriedBytes, MOST_BYTES_PER_TURN))) {
+        } else if (isBusy
+                && !writer.prepareSome(inventory, carriedBytes, Math.min(carriedBytes, MOST_BYTES_PER_TURN))) {
             awaitingTurn = inventory;
         } else {
             awaitingFlush = writer.draft(inventory, work(), carriedBytes);
