@@ -55,6 +55,9 @@ class Cluster:
     def nodes(self):
         return range(1, self.size + 1)
 
+    def client_bootstrap(self):
+        return self.bootstrap
+
     def host(self, node):
         return "127.0.0.1"
 
@@ -78,6 +81,12 @@ class Cluster:
     def start_stopped(self):
         return self.command("up", "--nodes", str(self.size), "--port", str(self.options.port), *self.settings(),
                             stderr=subprocess.PIPE)
+
+    def start(self, node):
+        self.start_stopped()
+
+    def await_ready(self, node):
+        until(f"node {node} to be ready", lambda: self.ask(node, "/health/ready"))
 
     def grow(self, size):
         self.size = size

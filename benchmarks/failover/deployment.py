@@ -60,9 +60,6 @@ class Deployment(Cluster):
         self.processes[node].send_signal(number)
         self.processes[node].wait()
 
-    def await_ready(self, node):
-        until(f"node {node} to be ready", lambda: self.ask(node, "/health/ready"))
-
     def grow(self, size):
         self.size = size
         for node in self.nodes():
