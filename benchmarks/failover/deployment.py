@@ -8,7 +8,7 @@ from .cluster import Cluster, until
 ROOT = Path(__file__).resolve().parents[2]
 TEST_RESOURCES = ROOT / "quire-system-tests/src/main/resources/quire/system/faults"
 DOOR_SOURCE = "127.0.0.2"
-ESTABLISHED, LISTENING = "01", "0A"
+ESTABLISHED, TIME_WAIT, LISTENING = "01", "06", "0A"
 
 
 class Deployment(Cluster):
@@ -75,10 +75,17 @@ class Deployment(Cluster):
             until("the front door", lambda: len(self.door_sockets(LISTENING)) >= size)
 
     def door_sockets(self, state=ESTABLISHED):
-        """The two ends of each."""
-        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-        return {(row[1], row[2]) for row in rows
-                if row[3] == state and int(row[1][-4:], 16) - self.door_port in self.nodes()}
+        return {(own, other) for own, other in sockets(state) if int(own[-4:], 16) - self.door_port in self.nodes()}
+
+    def closed_by_clients(self):
+        """In the last minute, since the end that closes first lingers that long."""
+        return {(other, own) for own, other in sockets(TIME_WAIT)}
+
+
+def sockets(state):
+    """The two ends of each."""
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return {(row[1], row[2]) for row in rows if row[3] == state}
 
 
 def hook_library():

@@ -364,9 +364,13 @@ def calm(cluster, load, options):
                 "leaders moved": sum(journal["epoch"] for journal in survey["journals"])}
 
     before, began, connections = totals(), time.monotonic(), cluster.door_sockets()
-    time.sleep(options.watch)
+    hung_up = set()
+    while time.monotonic() < began + options.watch:
+        time.sleep(1)
+        hung_up |= connections & cluster.closed_by_clients()
     yield {name: total - before[name] for name, total in totals().items()} | {
-        "connections at the door": len(connections), "of those, ended": len(connections - cluster.door_sockets()),
+        "connections at the door": len(connections), "closed by their clients": len(hung_up),
+        "ended otherwise": len(connections - hung_up - cluster.door_sockets()),
         "acknowledged a second": round(statistics.mean(second.acknowledged for second in load.since(began)))}
 
 

@@ -23,7 +23,7 @@ def new_topic(cluster):
 @contextmanager
 def producers(cluster, topic, figures):
     """Afterwards, adds each one's longest wait to the figures."""
-    java = os.path.join(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
+    java = subprocess.check_output(["bash", "-c", '. bin/find-jdk; echo -n "$JAVA_HOME/bin/java"'], cwd=ROOT, text=True)
     jars = [jar for name in ("kafka-clients", "slf4j-api") for jar in (ROOT / "dist/quire/lib").glob(name + "-*.jar")]
     commands = {"Java": [java, "-XX:TieredStopAtLevel=1", "-Dslf4j.internal.verbosity=ERROR", "-cp", ":".join(map(str, jars)),
                          ROOT / "benchmarks/failover/PacedProducer.java"],

@@ -1,0 +1,30 @@
+# Kills, an upgrade and a lost zone on thirty nodes
+<!-- index: Replication and health | what clients see through the front door, at half the sustained rate -->
+
+[The results](../../docs/performance/results.md#failover-and-restarts) have the commands. This is every trial of build 30d51dbe, in ms.
+
+| event | stall | until the node is known to be down | until new leaders serve |
+|---|---|---|---|
+| `kill -9` | 414, 285, 319 | 149, 87, 78 | 322, 182, 179 |
+| The same of the active controller | 420, 420, 426 | 315, 258, 301 | 400, 347, 396 |
+| Upgrade of five nodes, then the active controller | 198, 193, 408, 340, 346, 162 | | |
+| A zone is frozen | 4,129, 4,489, 4,178 | | |
+| The next controller's restart, from its start | 1,601, 1,887, 2,235 | | |
+
+- The run with the kills ended early, so its messages weren't verified: a stock producer gave no report, probably because the script had chosen an older JDK. The other run verified all 141,909,459.
+- In five of the six upgrades the longest stall came as the node left, and not as it took its journals back. It is no shorter than after a kill. The cause wasn't traced.
+- The new controller demoted the frozen zone's nodes for `broken_links` before it fenced them.
+- Build 844615a, at 152,000 messages a second and with no door, had medians of 189 ms for a kill, 383 for the controller's and 231 for a rolling restart.
+
+## Smaller runs, on eight shared cores
+
+One trial each, through the door. Six nodes at 30,000 messages a second:
+
+| event | result |
+|---|---|
+| A frozen leader, under default Java, librdkafka and kafkajs | Stalls of 1,951, 2,104 and 2,189 ms, and no failed send |
+| Each of one node's flushes takes 100 ms | Demoted after 4.3 s. The last second with a late quiet p99 was the sixth |
+
+For ten minutes, five nodes on four cores were offered 400,000 messages a second, and took 258,000 (`--event calm --watch 600`). No leader changed, nobody was demoted or fenced,
+and the door marked no node down. Of 369 connections, 23 had ended by then. Java's clients close theirs after nine idle minutes, but that run didn't record who closed them. `calm` now does.
+Consumers fell behind the run's retention of 8 s, so 13 million messages expired unread. None was lost, repeated or reordered.
