@@ -1,5 +1,8 @@
 package quire.feature.producers;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,13 +47,14 @@ final class ProducerEviction {
     /** Longest silent first. The table has those from a handoff where they arrived. */
     private final List<Row> rows = new ArrayList<>();
 
-    private final Map<Long, Share> byPartition = new HashMap<>();
+    private final Long2ObjectMap<Share> byPartition;
     private final Map<String, Share> byTenant = new HashMap<>();
     private final Share deleted = new Share();
     private int excess;
 
     private ProducerEviction(ProducerTable table, LongFunction<@Nullable String> tenantOf, int excess) {
         this.excess = excess;
+ this.byPartition = new Long2ObjectOpenHashMap<>(table.size());
         table.visitOldestFirst((row, timeMillis) -> {
             Share share = byPartition.computeIfAbsent(row.partitionId(), id -> shareOf(tenantOf.apply(id)));
             share.kept++;
@@ -119,12 +123,12 @@ final class ProducerEviction {
     /** Cuts every tenant to the highest level that removes the excess, but not below the floor. */
     private void levelDownTo(int floor) {
         Collection<Share> shares = byTenant.values();
-        int low = floor;
+        int[] kept = shares.stream().mapToInt(share -> share.kept).filter(count -> count > floor).toArray();
+ int low = floor;
         int high = rows.size();
         while (low < high) {
             int level = (low + high + 1) >>> 1;
-            if (shares.stream()
-                            .mapToInt(share -> Math.max(0, share.kept - level))
+            if (Arrays.stream(kept).map(count -> Math.max(0, count - level))
                             .sum()
                     >= excess) {
                 low = level;

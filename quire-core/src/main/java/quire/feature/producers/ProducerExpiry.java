@@ -37,24 +37,43 @@ final class ProducerExpiry implements JournalPart {
     private final ClusterState cluster;
     private final int maxProducersPerNode;
 
-    /** The log in which no sealed piece has been found to have too many producers, unless one has been sealed since. */
-    private @Nullable ControlLog checkedSeals;
+    private final TablePasses passes;
+
+    /** Whether a sealed piece may have too many producers. Followers keep it too, so that a new leader seldom has to look. */
+    private boolean mayHaveCrowdedSeal;
+
+    /** What the last pass chose beyond one entry's worth, and for which log. */
+    private List<ProducerCutoff> leftOver = List.of();
+
+    private @Nullable ControlLog leftOverIn;
 
     private Topology counted = Topology.EMPTY;
     private int maxProducers = 1;
 
-    ProducerExpiry(NodeContext node, JournalContext journal) {
+    ProducerExpiry(NodeContext node, JournalContext journal, TablePasses passes) {
         this.node = node;
         this.journal = journal;
         this.cluster = node.cluster();
         this.maxProducersPerNode = node.config().maxProducers();
+        this.passes = passes;
+        onStateReplaced();
+    }
+
+    @Override
+    public void onStateReplaced() {
+        mayHaveCrowdedSeal = Producers.of(state()).size() > Producers.MAX_PER_HANDOFF;
     }
 
     @Override
     public void onApplied(Entry entry) {
-        if (entry.payload() instanceof Payload.SealPieces) {
-            checkedSeals = null;
+        if (entry.payload() instanceof Payload.SealPieces(var ids)) {
+            mayHaveCrowdedSeal |= ids.stream().anyMatch(this::isCrowded);
         }
+    }
+
+    private boolean isCrowded(long pieceId) {
+        int tooMany = Producers.MAX_PER_HANDOFF + 1;
+        return Producers.of(state()).table().producersOf(pieceId, tooMany, (id, _) -> id).size() == tooMany;
     }
 
     @Override
@@ -73,34 +92,37 @@ final class ProducerExpiry implements JournalPart {
     }
 
     private void expire(ControlLog log, long nowMillis) {
-        List<ProducerCutoff> cutoffs = choose(log, nowMillis);
+        List<ProducerCutoff> cutoffs = log.equals(leftOverIn) && !leftOver.isEmpty() ? leftOver : choose(log, nowMillis);
+        int taken = Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY);
+        leftOver = taken == cutoffs.size() ? List.of() : cutoffs.subList(taken, cutoffs.size());
+        leftOverIn = log;
         if (!cutoffs.isEmpty()) {
             log.appendArchival(ProducerArchives.toForget(
                     state(),
-                    cutoffs.subList(0, Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY)),
+                    cutoffs.subList(0, taken),
                     new ProducerArchives.Place(journal.id(), journal.replica().end(), nowMillis),
                     pieceId -> cluster.catalog().isDeleted(Topic.numberOf(pieceId))));
         }
     }
 
     private List<ProducerCutoff> choose(ControlLog log, long nowMillis) {
-        if (!log.equals(checkedSeals)) {
+        ProducerTable producers = Producers.of(state()).table();
+ if (mayHaveCrowdedSeal && passes.tryBegin(producers)) {
             List<ProducerCutoff> cutoffs = ProducerEviction.toFitHandoffs(state());
             if (!cutoffs.isEmpty()) {
                 return cutoffs;
             }
-            checkedSeals = log;
-        }
-        ProducerTable producers = Producers.of(state()).table();
+            mayHaveCrowdedSeal = false;
+ }
         int limit = maxProducersPerJournal(producers.size());
         if (producers.size() > limit) {
-            return ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf);
+            return passes.tryBegin(producers) ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf) : List.of();
         }
         // Their rows can wait for room on the disk. A full journal takes no new producers, so few others need any.
-        return log.headroom() <= Headroom.FULL
-                ? List.of()
-                : ProducerEviction.ofSilent(
-                        producers, nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS);
+        long silentSince = nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS;
+        return log.headroom() > Headroom.FULL && producers.oldestMillis() < silentSince && passes.tryBegin(producers)
+                ? ProducerEviction.ofSilent(producers, silentSince)
+                : List.of();
     }
 
     /** Every leader asks at every tick, and the answer may take a look at all the cluster's journals. */

@@ -78,6 +78,11 @@ final class ProducerTable {
         return size;
     }
 
+    /** When the first producer of a table that isn't empty was last heard from. */
+    long oldestMillis() {
+        return words[first + TIME];
+    }
+
     void visitOldestFirst(RowVisitor visitor) {
         for (int row = first; row < end; row += lengthOf(row)) {
             if (isCurrent(row) && !visitor.visit(cutoffThrough(row), words[row + TIME])) {

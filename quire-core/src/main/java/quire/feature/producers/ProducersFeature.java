@@ -13,7 +13,13 @@ import quire.spi.NodeService;
 public final class ProducersFeature implements Feature {
     @Override
     public NodeService start(NodeContext node) {
+        var passes = new TablePasses();
         return new ActiveProducers() {
+            @Override
+            public void tick() {
+                passes.tick();
+            }
+
             @Override
             public CompletableFuture<List<ActiveProducer>> of(Route route, int most) {
                 return CompletableFuture.supplyAsync(
@@ -27,7 +33,7 @@ public final class ProducersFeature implements Feature {
 
             @Override
             public JournalPart createPart(JournalContext journal) {
-                return new ProducerExpiry(node, journal);
+                return new ProducerExpiry(node, journal, passes);
             }
         };
     }

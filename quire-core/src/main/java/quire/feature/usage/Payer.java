@@ -40,7 +40,8 @@ public record Payer(String tenant, long tenantId) implements Comparable<Payer> {
         out.string(tenant).int64(tenantId);
     }
 
-    static Payer read(ByteReader in) {
-        return new Payer(in.string(), in.int64());
+    /** A node has a tenant's name in several journals' ledgers, and keeps one copy. */
+ static Payer read(ByteReader in) {
+ return new Payer(in.string().intern(), in.int64());
     }
 }

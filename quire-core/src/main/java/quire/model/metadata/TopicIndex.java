@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import quire.model.PartitionMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,7 +23,8 @@ final class TopicIndex {
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
     private final Map<UUID, Topic> byId = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
-    private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
+    /** Every batch needs several look-ups here, and with many topics each step of one misses the cache. */
+ private final PartitionMap<Topic> byAnyNumber = new PartitionMap<>();
 
     List<Topic> of(String tenant) {
         return byTenant.subSet(new Owned(tenant, 0), new Owned(tenant, Long.MAX_VALUE)).stream()
@@ -59,8 +61,7 @@ final class TopicIndex {
     /** By its own number, or by one that it got as it grew. */
     @Nullable
     Topic numbered(long number) {
-        Topic topic = byNumber.get(number);
-        return topic != null ? topic : byAddedNumber.get(number);
+        return byAnyNumber.get(number);
     }
 
     Collection<Topic> all() {
@@ -70,8 +71,9 @@ final class TopicIndex {
     /** Returns the topic that it replaces. */
     @Nullable
     Topic put(Topic topic) {
-        Topic before = byNumber.put(topic.number(), topic);
-        topic.addedNumbers().forEach(added -> byAddedNumber.put(added, topic));
+        byAnyNumber.put(topic.number(), topic);
+ topic.addedNumbers().forEach(added -> byAnyNumber.put(added, topic));
+ Topic before = byNumber.put(topic.number(), topic);
         byId.put(topic.id(), topic);
         byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
@@ -82,7 +84,7 @@ final class TopicIndex {
     Topic remove(long number) {
         Topic topic = byNumber.remove(number);
         if (topic != null) {
-            topic.addedNumbers().forEach(byAddedNumber::remove);
+            topic.numbers().forEach(byAnyNumber::remove);
             byId.remove(topic.id(), topic);
             byName.remove(topic.name(), topic);
             byTenant.remove(new Owned(topic.tenant(), number));
