@@ -168,7 +168,10 @@ final class ActiveController {
         }
         switch (message) {
             case Pong pong -> {
-                detector.answered(node, pong.stopping(), pong.version(), state);
+                if (pong.loading()) {
+ detector.excuseWhileLoading(node);
+ }
+ detector.answered(node, pong.stopping(), pong.version(), state);
                 registrar.explainIfStale(node);
                 health.report(node, pong.report(), pong.vitals());
                 mover.noteRoom(node.id(), pong.report().hasRoom());

@@ -53,7 +53,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param version of the node's metadata
      */
-    record Pong(boolean stopping, long version, NodeReport report, Vitals vitals)
+    record Pong(boolean stopping, long version, NodeReport report, Vitals vitals, boolean loading)
             implements ControlMessage, ToController {}
 
     /** Asks any voter for the metadata after a state. One whose history lacks that state stays silent. */

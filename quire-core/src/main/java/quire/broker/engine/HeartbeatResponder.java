@@ -55,11 +55,11 @@ final class HeartbeatResponder {
         this.vitals = vitals;
     }
 
-    void answer(int controller, ControlMessage.Ping ping) {
+    void answer(int controller, ControlMessage.Ping ping, boolean isLoading) {
         if (ping.relief() != ControlMessage.Ping.RELIEF_UNKNOWN) {
             relief = ping.relief();
         }
-        sendPong(controller);
+        sendPong(controller, isLoading);
     }
 
     boolean isStopping() {
@@ -70,11 +70,11 @@ final class HeartbeatResponder {
     void announceStop() {
         stopping = true;
         if (messenger.controller() != JournalRow.NOBODY) {
-            sendPong(messenger.controller());
+            sendPong(messenger.controller(), false);
         }
     }
 
-    private void sendPong(int controller) {
+    private void sendPong(int controller, boolean isLoading) {
         List<NodeReport.Load> loads = new ArrayList<>();
         List<Integer> holed = new ArrayList<>();
         boolean awaitsHandoffs = false;
@@ -100,6 +100,6 @@ final class HeartbeatResponder {
                 space.get() == Store.Space.FULL,
                 telemetry.copiedBytes,
                 catchUpBudget.isHoldingBack());
-        messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report, vitals.take(report)));
+        messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report, vitals.take(report), isLoading));
     }
 }

@@ -96,7 +96,12 @@ public final class MetadataFeed {
         return cluster.topology().isRegistered(config.self());
     }
 
-    /** Whether the controller's pings show newer metadata, none of which has come for seconds. */
+    /** Whether its first metadata has arrived, and is being decoded. */
+ public boolean isLoading() {
+ return isLoading;
+ }
+
+ /** Whether the controller's pings show newer metadata, none of which has come for seconds. */
     public boolean isStalled() {
         return tick - lastProgressTick > STALLED_TICKS;
     }

@@ -43,6 +43,7 @@ public final class FailureDetector {
         long awaitedVersion;
 
         long staleTicks;
+ long excusedTicks;
         boolean hasKeptUp;
         boolean isStale;
 
@@ -79,6 +80,12 @@ public final class FailureDetector {
         watch.stopping |= stopping;
     }
 
+    /** Comes before its answer is noted. A large catalog takes seconds, which don't show that metadata fails to reach the node. */
+    public void excuseWhileLoading(NodeInfo node) {
+        HeartbeatState watch = watch(node);
+        watch.excusedTicks = Math.min(watch.staleTicks, FIRST_METADATA_TICKS);
+    }
+
     /** An answer alone shows no progress: a node that gets no metadata never learns what it is to lead. */
     public void answered(NodeInfo node, boolean stopping, long itsVersion, ClusterState latest) {
         long latestVersion = latest.version();
@@ -89,12 +96,14 @@ public final class FailureDetector {
         if (itsVersion >= watch.awaitedVersion) {
             watch.awaitedVersion = latestVersion;
             watch.staleTicks = 0;
+ watch.excusedTicks = 0;
             watch.isStale = false;
             watch.hasKeptUp = true;
         } else {
             watch.staleTicks += Math.min(silentTicks(node), MAX_GAP_TICKS);
-            watch.isStale |= watch.staleTicks > STALE_FOLLOWER_TICKS
-                    || (watch.staleTicks > STALE_TICKS && (!watch.hasKeptUp || leadsAny(node, latest.topology())));
+            long unexcusedTicks = watch.staleTicks - watch.excusedTicks;
+            watch.isStale |= unexcusedTicks > (watch.hasKeptUp ? STALE_FOLLOWER_TICKS : STALE_TICKS)
+                    || (watch.staleTicks > STALE_TICKS && leadsAny(node, latest.topology()));
         }
         answered(node, stopping);
     }

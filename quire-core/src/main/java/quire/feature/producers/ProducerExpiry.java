@@ -1,5 +1,6 @@
 package quire.feature.producers;
 
+import quire.model.PassBudget;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class ProducerExpiry implements JournalPart {
     private final ClusterState cluster;
     private final int maxProducersPerNode;
 
-    private final TablePasses passes;
+    private final PassBudget passes;
 
     /** Whether a sealed piece may have too many producers. Followers keep it too, so that a new leader seldom has to look. */
     private boolean mayHaveCrowdedSeal;
@@ -50,7 +51,7 @@ final class ProducerExpiry implements JournalPart {
     private Topology counted = Topology.EMPTY;
     private int maxProducers = 1;
 
-    ProducerExpiry(NodeContext node, JournalContext journal, TablePasses passes) {
+    ProducerExpiry(NodeContext node, JournalContext journal, PassBudget passes) {
         this.node = node;
         this.journal = journal;
         this.cluster = node.cluster();
@@ -107,7 +108,7 @@ final class ProducerExpiry implements JournalPart {
 
     private List<ProducerCutoff> choose(ControlLog log, long nowMillis) {
         ProducerTable producers = Producers.of(state()).table();
- if (mayHaveCrowdedSeal && passes.tryBegin(producers)) {
+ if (mayHaveCrowdedSeal && passes.tryBegin(producers.size())) {
             List<ProducerCutoff> cutoffs = ProducerEviction.toFitHandoffs(state());
             if (!cutoffs.isEmpty()) {
                 return cutoffs;
@@ -116,11 +117,11 @@ final class ProducerExpiry implements JournalPart {
  }
         int limit = maxProducersPerJournal(producers.size());
         if (producers.size() > limit) {
-            return passes.tryBegin(producers) ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf) : List.of();
+            return passes.tryBegin(producers.size()) ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf) : List.of();
         }
         // Their rows can wait for room on the disk. A full journal takes no new producers, so few others need any.
         long silentSince = nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS;
-        return log.headroom() > Headroom.FULL && producers.oldestMillis() < silentSince && passes.tryBegin(producers)
+        return log.headroom() > Headroom.FULL && producers.oldestMillis() < silentSince && passes.tryBegin(producers.size())
                 ? ProducerEviction.ofSilent(producers, silentSince)
                 : List.of();
     }

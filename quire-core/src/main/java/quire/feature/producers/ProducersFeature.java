@@ -1,5 +1,6 @@
 package quire.feature.producers;
 
+import quire.model.PassBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.model.metadata.Route;
@@ -11,9 +12,11 @@ import quire.spi.NodeService;
 
 /** Keeps each journal's table of producers within the memory that it may have, and lists them on request. */
 public final class ProducersFeature implements Feature {
+ private static final int PRODUCERS_PER_TICK = 30_000;
+
     @Override
     public NodeService start(NodeContext node) {
-        var passes = new TablePasses();
+        var passes = new PassBudget(PRODUCERS_PER_TICK);
         return new ActiveProducers() {
             @Override
             public void tick() {

@@ -51,7 +51,11 @@ final class RetentionSchedule {
         rescheduleAll();
     }
 
-    void rescheduleAll() {
+    int pieces() {
+ return replica.state().partitionCount();
+ }
+
+ void rescheduleAll() {
         replica.state().partitions().forEach(this::add);
     }
 

@@ -1,5 +1,8 @@
 package quire.feature.retention;
 
+import quire.model.PassBudget;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.Tenant;
@@ -12,10 +15,14 @@ import quire.spi.NodeService;
 
 /** Gives each replica its {@link Retention}, and tells that when a topic's limits may have changed. */
 final class RetentionService implements NodeService {
-    private final NodeContext node;
+    private static final int RESCHEDULED_PER_TICK = 50_000;
+
+ private final NodeContext node;
     private final TrimRelay relay;
     private final TrimSearches searches;
     private final LimitCheck limitCheck;
+ private final PassBudget passes = new PassBudget(RESCHEDULED_PER_TICK);
+ private final SequencedSet<RetentionSchedule> outdated = new LinkedHashSet<>();
 
     RetentionService(NodeContext node) {
         this.node = node;
@@ -38,6 +45,14 @@ final class RetentionService implements NodeService {
     public void tick() {
         relay.tick();
         limitCheck.tick();
+        passes.tick();
+        rescheduleSome();
+    }
+
+    private void rescheduleSome() {
+        while (!outdated.isEmpty() && passes.tryBegin(outdated.getFirst().pieces())) {
+            outdated.removeFirst().rescheduleAll();
+        }
     }
 
     @Override
@@ -51,7 +66,8 @@ final class RetentionService implements NodeService {
     @Override
     public void retentionCapChanged(String tenant) {
         if (tenant.equals(Tenant.DEFAULTS)) {
-            node.parts(Retention.class).forEach(journal -> journal.schedule().rescheduleAll());
+            node.parts(Retention.class).forEach(journal -> outdated.add(journal.schedule()));
+ rescheduleSome();
         } else {
             node.cluster().catalog().topicsOf(tenant).forEach(this::reconsider);
         }

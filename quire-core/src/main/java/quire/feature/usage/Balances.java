@@ -144,7 +144,11 @@ final class Balances {
         return byNumber.isEmpty();
     }
 
-    int openHour() {
+    int payersInOpenHour() {
+ return active.cardinality();
+ }
+
+ int openHour() {
         return openHour;
     }
 

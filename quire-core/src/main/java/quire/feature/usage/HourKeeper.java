@@ -1,5 +1,6 @@
 package quire.feature.usage;
 
+import quire.model.PassBudget;
 import java.util.concurrent.CompletableFuture;
 import quire.spi.ControlLog;
 
@@ -23,13 +24,15 @@ final class HourKeeper {
         this.log = log;
     }
 
-    void tick(Balances balances, int hour, UsageArchive archive) {
+    void tick(Balances balances, int hour, UsageArchive archive, PassBudget passes) {
         if (balances.isEmpty() || !append.isDone()) {
             return;
         }
         long firstSerial = balances.firstSerial();
         if (hour != LedgerHour.UNKNOWN && hour != balances.openHour()) {
-            append = log.appendControl(new UsageEntry.StartHour(hour));
+            if (passes.tryBegin(balances.payersInOpenHour())) {
+ append = log.appendControl(new UsageEntry.StartHour(hour));
+ }
         } else if (archivedBeforeSerial > firstSerial) {
             if (balances.closedHours() >= DROP_AT) {
                 append = log.appendControl(new UsageEntry.DropHours(archivedBeforeSerial));

@@ -1,5 +1,6 @@
 package quire.feature.usage;
 
+import quire.model.PassBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -20,6 +21,10 @@ public final class UsageService implements NodeService {
 
     private record Hourly(UsageHost host, ClusterClock clock, UsageArchive archive) {}
 
+    /** The end of an hour changes every active payer's row, on three replicas and in their next checkpoints. */
+    private static final int PAYERS_PER_TICK = 5000;
+
+    private final PassBudget hourStarts = new PassBudget(PAYERS_PER_TICK);
     private final NodeContext node;
     private final LeaderCalls leaders;
     private final ReportSender sender;
@@ -41,8 +46,8 @@ public final class UsageService implements NodeService {
 
     void keepHours(HourKeeper keeper, Balances balances) {
         if (hourly != null) {
-            keeper.tick(balances, hourly.clock.hour(), hourly.archive);
-        }
+            keeper.tick(balances, hourly.clock.hour(), hourly.archive, hourStarts);
+ }
     }
 
     @Override
@@ -114,6 +119,7 @@ public final class UsageService implements NodeService {
 
     @Override
     public void tick() {
+ hourStarts.tick();
         if (++tick % REPORT_TICKS == 0) {
             sender.add(meter.get());
         }

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,35 @@ class LargeStartTest {
             SimulatedCluster.withNodes(4).pool(2, 0).partitionsPerTurn(8).start();
     private final List<SimulatedPartition> partitions = cluster.createTopic("orders", 64, Map.of());
     private final SimulatedNode node = cluster.node(3);
+
+    @Test
+    void aNodeIsNotFencedWhileItLoadsItsCatalog() {
+        restartAndLoadFor(ofSeconds(15));
+
+        cluster.runUntil(() -> isFenced() || node.broker().cluster().version() > 0, ofSeconds(16));
+
+        assertThat(isFenced()).isFalse();
+        cluster.healAndSettle();
+    }
+
+    @Test
+    void aNodeThatNeverEndsItsLoadingIsFenced() {
+        restartAndLoadFor(ofSeconds(600));
+
+        cluster.runFor(ofSeconds(36));
+
+        assertThat(isFenced()).isTrue();
+    }
+
+    private void restartAndLoadFor(Duration time) {
+        node.restart();
+        node.occupyMaintenanceThread(time);
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private boolean isFenced() {
+        return !cluster.topology().takesWork(node.id());
+    }
 
     @Test
     void aStartingNodeTakesOnLargeReplicasOneAtATime() {
