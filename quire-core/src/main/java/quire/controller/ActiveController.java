@@ -169,9 +169,9 @@ final class ActiveController {
         switch (message) {
             case Pong pong -> {
                 if (pong.loading()) {
- detector.excuseWhileLoading(node);
- }
- detector.answered(node, pong.stopping(), pong.version(), state);
+                    detector.excuseWhileLoading(node);
+                }
+                detector.answered(node, pong.stopping(), pong.version(), state);
                 registrar.explainIfStale(node);
                 health.report(node, pong.report(), pong.vitals());
                 mover.noteRoom(node.id(), pong.report().hasRoom());

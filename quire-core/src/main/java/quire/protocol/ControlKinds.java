@@ -66,8 +66,10 @@ final class ControlKinds {
                     (m, out) -> out.bool(m.stopping())
                             .int64(m.version())
                             .struct(m.report(), NodeReport::write)
-                            .struct(m.vitals(), Vitals::write).bool(m.loading()),
-                    in -> new Pong(in.bool(), in.int64(), in.struct(NodeReport::read), in.struct(Vitals::read), in.bool()))
+                            .struct(m.vitals(), Vitals::write)
+                            .bool(m.loading()),
+                    in -> new Pong(
+                            in.bool(), in.int64(), in.struct(NodeReport::read), in.struct(Vitals::read), in.bool()))
             .add(
                     34,
                     Pull.class,

@@ -52,6 +52,7 @@ public sealed interface ControlMessage extends Message {
      * The answer to a {@link Ping}.
      *
      * @param version of the node's metadata
+     * @param loading whether its first metadata has arrived, and is still being decoded
      */
     record Pong(boolean stopping, long version, NodeReport report, Vitals vitals, boolean loading)
             implements ControlMessage, ToController {}

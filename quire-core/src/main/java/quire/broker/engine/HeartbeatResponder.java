@@ -100,6 +100,8 @@ final class HeartbeatResponder {
                 space.get() == Store.Space.FULL,
                 telemetry.copiedBytes,
                 catchUpBudget.isHoldingBack());
-        messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report, vitals.take(report), isLoading));
+        messenger.send(
+                controller,
+                new ControlMessage.Pong(stopping, cluster.version(), report, vitals.take(report), isLoading));
     }
 }

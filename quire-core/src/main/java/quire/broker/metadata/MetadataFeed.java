@@ -97,11 +97,11 @@ public final class MetadataFeed {
     }
 
     /** Whether its first metadata has arrived, and is being decoded. */
- public boolean isLoading() {
- return isLoading;
- }
+    public boolean isLoading() {
+        return isLoading;
+    }
 
- /** Whether the controller's pings show newer metadata, none of which has come for seconds. */
+    /** Whether the controller's pings show newer metadata, none of which has come for seconds. */
     public boolean isStalled() {
         return tick - lastProgressTick > STALLED_TICKS;
     }

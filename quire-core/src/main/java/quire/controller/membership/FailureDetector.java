@@ -43,7 +43,7 @@ public final class FailureDetector {
         long awaitedVersion;
 
         long staleTicks;
- long excusedTicks;
+        long excusedTicks;
         boolean hasKeptUp;
         boolean isStale;
 
@@ -96,7 +96,7 @@ public final class FailureDetector {
         if (itsVersion >= watch.awaitedVersion) {
             watch.awaitedVersion = latestVersion;
             watch.staleTicks = 0;
- watch.excusedTicks = 0;
+            watch.excusedTicks = 0;
             watch.isStale = false;
             watch.hasKeptUp = true;
         } else {

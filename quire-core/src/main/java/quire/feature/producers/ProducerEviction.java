@@ -1,10 +1,10 @@
 package quire.feature.producers;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ final class ProducerEviction {
 
     private ProducerEviction(ProducerTable table, LongFunction<@Nullable String> tenantOf, int excess) {
         this.excess = excess;
- this.byPartition = new Long2ObjectOpenHashMap<>(table.size());
+        this.byPartition = new Long2ObjectOpenHashMap<>(table.size());
         table.visitOldestFirst((row, timeMillis) -> {
             Share share = byPartition.computeIfAbsent(row.partitionId(), id -> shareOf(tenantOf.apply(id)));
             share.kept++;
@@ -123,14 +123,15 @@ final class ProducerEviction {
     /** Cuts every tenant to the highest level that removes the excess, but not below the floor. */
     private void levelDownTo(int floor) {
         Collection<Share> shares = byTenant.values();
-        int[] kept = shares.stream().mapToInt(share -> share.kept).filter(count -> count > floor).toArray();
- int low = floor;
+        int[] kept = shares.stream()
+                .mapToInt(share -> share.kept)
+                .filter(count -> count > floor)
+                .toArray();
+        int low = floor;
         int high = rows.size();
         while (low < high) {
             int level = (low + high + 1) >>> 1;
-            if (Arrays.stream(kept).map(count -> Math.max(0, count - level))
-                            .sum()
-                    >= excess) {
+            if (Arrays.stream(kept).map(count -> Math.max(0, count - level)).sum() >= excess) {
                 low = level;
             } else {
                 high = level - 1;

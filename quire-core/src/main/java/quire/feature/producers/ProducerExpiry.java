@@ -1,10 +1,10 @@
 package quire.feature.producers;
 
-import quire.model.PassBudget;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.Headroom;
+import quire.model.PassBudget;
 import quire.model.PieceIds;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
@@ -74,7 +74,11 @@ final class ProducerExpiry implements JournalPart {
 
     private boolean isCrowded(long pieceId) {
         int tooMany = Producers.MAX_PER_HANDOFF + 1;
-        return Producers.of(state()).table().producersOf(pieceId, tooMany, (id, _) -> id).size() == tooMany;
+        return Producers.of(state())
+                        .table()
+                        .producersOf(pieceId, tooMany, (id, _) -> id)
+                        .size()
+                == tooMany;
     }
 
     @Override
@@ -93,7 +97,8 @@ final class ProducerExpiry implements JournalPart {
     }
 
     private void expire(ControlLog log, long nowMillis) {
-        List<ProducerCutoff> cutoffs = log.equals(leftOverIn) && !leftOver.isEmpty() ? leftOver : choose(log, nowMillis);
+        List<ProducerCutoff> cutoffs =
+                log.equals(leftOverIn) && !leftOver.isEmpty() ? leftOver : choose(log, nowMillis);
         int taken = Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY);
         leftOver = taken == cutoffs.size() ? List.of() : cutoffs.subList(taken, cutoffs.size());
         leftOverIn = log;
@@ -108,20 +113,24 @@ final class ProducerExpiry implements JournalPart {
 
     private List<ProducerCutoff> choose(ControlLog log, long nowMillis) {
         ProducerTable producers = Producers.of(state()).table();
- if (mayHaveCrowdedSeal && passes.tryBegin(producers.size())) {
+        if (mayHaveCrowdedSeal && passes.tryBegin(producers.size())) {
             List<ProducerCutoff> cutoffs = ProducerEviction.toFitHandoffs(state());
             if (!cutoffs.isEmpty()) {
                 return cutoffs;
             }
             mayHaveCrowdedSeal = false;
- }
+        }
         int limit = maxProducersPerJournal(producers.size());
         if (producers.size() > limit) {
-            return passes.tryBegin(producers.size()) ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf) : List.of();
+            return passes.tryBegin(producers.size())
+                    ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf)
+                    : List.of();
         }
         // Their rows can wait for room on the disk. A full journal takes no new producers, so few others need any.
         long silentSince = nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS;
-        return log.headroom() > Headroom.FULL && producers.oldestMillis() < silentSince && passes.tryBegin(producers.size())
+        return log.headroom() > Headroom.FULL
+                        && producers.oldestMillis() < silentSince
+                        && passes.tryBegin(producers.size())
                 ? ProducerEviction.ofSilent(producers, silentSince)
                 : List.of();
     }

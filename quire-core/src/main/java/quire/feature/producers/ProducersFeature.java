@@ -1,8 +1,8 @@
 package quire.feature.producers;
 
-import quire.model.PassBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quire.model.PassBudget;
 import quire.model.metadata.Route;
 import quire.spi.Feature;
 import quire.spi.JournalContext;
@@ -12,7 +12,7 @@ import quire.spi.NodeService;
 
 /** Keeps each journal's table of producers within the memory that it may have, and lists them on request. */
 public final class ProducersFeature implements Feature {
- private static final int PRODUCERS_PER_TICK = 30_000;
+    private static final int PRODUCERS_PER_TICK = 30_000;
 
     @Override
     public NodeService start(NodeContext node) {

@@ -52,10 +52,10 @@ final class RetentionSchedule {
     }
 
     int pieces() {
- return replica.state().partitionCount();
- }
+        return replica.state().partitionCount();
+    }
 
- void rescheduleAll() {
+    void rescheduleAll() {
         replica.state().partitions().forEach(this::add);
     }
 

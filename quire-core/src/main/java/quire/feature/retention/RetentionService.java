@@ -1,10 +1,10 @@
 package quire.feature.retention;
 
-import quire.model.PassBudget;
-import java.util.SequencedSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
+import quire.model.PassBudget;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Topic;
 import quire.spi.Inbox;
@@ -17,12 +17,12 @@ import quire.spi.NodeService;
 final class RetentionService implements NodeService {
     private static final int RESCHEDULED_PER_TICK = 50_000;
 
- private final NodeContext node;
+    private final NodeContext node;
     private final TrimRelay relay;
     private final TrimSearches searches;
     private final LimitCheck limitCheck;
- private final PassBudget passes = new PassBudget(RESCHEDULED_PER_TICK);
- private final SequencedSet<RetentionSchedule> outdated = new LinkedHashSet<>();
+    private final PassBudget passes = new PassBudget(RESCHEDULED_PER_TICK);
+    private final SequencedSet<RetentionSchedule> outdated = new LinkedHashSet<>();
 
     RetentionService(NodeContext node) {
         this.node = node;
@@ -67,7 +67,7 @@ final class RetentionService implements NodeService {
     public void retentionCapChanged(String tenant) {
         if (tenant.equals(Tenant.DEFAULTS)) {
             node.parts(Retention.class).forEach(journal -> outdated.add(journal.schedule()));
- rescheduleSome();
+            rescheduleSome();
         } else {
             node.cluster().catalog().topicsOf(tenant).forEach(this::reconsider);
         }

@@ -145,10 +145,10 @@ final class Balances {
     }
 
     int payersInOpenHour() {
- return active.cardinality();
- }
+        return active.cardinality();
+    }
 
- int openHour() {
+    int openHour() {
         return openHour;
     }
 

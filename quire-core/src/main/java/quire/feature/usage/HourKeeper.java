@@ -1,7 +1,7 @@
 package quire.feature.usage;
 
-import quire.model.PassBudget;
 import java.util.concurrent.CompletableFuture;
+import quire.model.PassBudget;
 import quire.spi.ControlLog;
 
 /** One leader's work on its ledger's hours: it starts each new one, and has old ones archived and dropped. */
@@ -31,8 +31,8 @@ final class HourKeeper {
         long firstSerial = balances.firstSerial();
         if (hour != LedgerHour.UNKNOWN && hour != balances.openHour()) {
             if (passes.tryBegin(balances.payersInOpenHour())) {
- append = log.appendControl(new UsageEntry.StartHour(hour));
- }
+                append = log.appendControl(new UsageEntry.StartHour(hour));
+            }
         } else if (archivedBeforeSerial > firstSerial) {
             if (balances.closedHours() >= DROP_AT) {
                 append = log.appendControl(new UsageEntry.DropHours(archivedBeforeSerial));

@@ -41,7 +41,7 @@ public record Payer(String tenant, long tenantId) implements Comparable<Payer> {
     }
 
     /** A node has a tenant's name in several journals' ledgers, and keeps one copy. */
- static Payer read(ByteReader in) {
- return new Payer(in.string().intern(), in.int64());
+    static Payer read(ByteReader in) {
+        return new Payer(in.string().intern(), in.int64());
     }
 }

@@ -1,12 +1,12 @@
 package quire.feature.usage;
 
-import quire.model.PassBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.Carried;
+import quire.model.PassBudget;
 import quire.model.Ticks;
 import quire.spi.Inbox;
 import quire.spi.JournalContext;
@@ -47,7 +47,7 @@ public final class UsageService implements NodeService {
     void keepHours(HourKeeper keeper, Balances balances) {
         if (hourly != null) {
             keeper.tick(balances, hourly.clock.hour(), hourly.archive, hourStarts);
- }
+        }
     }
 
     @Override
@@ -119,7 +119,7 @@ public final class UsageService implements NodeService {
 
     @Override
     public void tick() {
- hourStarts.tick();
+        hourStarts.tick();
         if (++tick % REPORT_TICKS == 0) {
             sender.add(meter.get());
         }

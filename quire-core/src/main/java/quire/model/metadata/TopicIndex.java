@@ -1,6 +1,5 @@
 package quire.model.metadata;
 
-import quire.model.PartitionMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.model.PartitionMap;
 
 /** Finds a {@link Catalog}'s topics by name, number or tenant. One thread writes; any may read. */
 final class TopicIndex {
@@ -24,7 +24,7 @@ final class TopicIndex {
     private final Map<UUID, Topic> byId = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
     /** Every batch needs several look-ups here, and with many topics each step of one misses the cache. */
- private final PartitionMap<Topic> byAnyNumber = new PartitionMap<>();
+    private final PartitionMap<Topic> byAnyNumber = new PartitionMap<>();
 
     List<Topic> of(String tenant) {
         return byTenant.subSet(new Owned(tenant, 0), new Owned(tenant, Long.MAX_VALUE)).stream()
@@ -72,8 +72,8 @@ final class TopicIndex {
     @Nullable
     Topic put(Topic topic) {
         byAnyNumber.put(topic.number(), topic);
- topic.addedNumbers().forEach(added -> byAnyNumber.put(added, topic));
- Topic before = byNumber.put(topic.number(), topic);
+        topic.addedNumbers().forEach(added -> byAnyNumber.put(added, topic));
+        Topic before = byNumber.put(topic.number(), topic);
         byId.put(topic.id(), topic);
         byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
