@@ -287,6 +287,8 @@ class IsolationTest {
 
     private static String masked(ApiMessage answer, Target target) {
         return answer.toString()
+                // A quick run uses up her share of the audit log, whatever she asks about.
+                .replaceAll("throttleTimeMs=\\d+", "throttleTimeMs")
                 .replace(target.topic(), "TOPIC")
                 .replace(target.group(), "GROUP")
                 .replace(target.login(), "LOGIN")
