@@ -11,7 +11,7 @@ public final class ApiException extends RuntimeException {
     public static final int NOT_FOUND = 404;
     public static final int CONFLICT = 409;
     public static final int MISDIRECTED = 421;
-    static final int TOO_MANY_REQUESTS = 429;
+    public static final int TOO_MANY_REQUESTS = 429;
     public static final int UNAVAILABLE = 503;
 
     private static final String BUSY = "too many requests at once";

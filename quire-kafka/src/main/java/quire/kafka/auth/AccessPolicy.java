@@ -1,5 +1,9 @@
 package quire.kafka.auth;
 
+import org.apache.kafka.common.errors.AuthorizationException;
+import quire.kafka.quota.RecentRefusals;
+import quire.kafka.spec.MessageField;
+
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -31,15 +35,21 @@ public final class AccessPolicy {
             return CompletableFuture.failedFuture(refusal.exception());
         }
         CompletableFuture<? extends ApiMessage> reply = api.handler().apply(context, request);
-        Errors ofItems = refusalOf(access, context, true);
         if (audited != Audited.ALWAYS) {
+Errors ofItems = refusalOf(access, context, true);
             if (ofItems != Errors.NONE) {
                 RequestAudit.refused(context, ofItems);
             }
             return reply;
         }
         return reply.whenCompleteAsync(
-                (response, failure) -> RequestAudit.served(context, access, request, response, failure),
+                (response, failure) -> {
+RequestAudit.served(context, access, request, response, failure);
+// Only the reply tells, since a right on the cluster may stand in for an item's own.
+if (failure == null && MessageField.valuesOf("errorCode", response).anyMatch(code -> Errors.forCode((Short) code).exception() instanceof AuthorizationException)) {
+var _ = refusalOf(access, context, true);
+}
+},
                 context.executor());
     }
 
@@ -61,15 +71,7 @@ public final class AccessPolicy {
                 .orElse("");
         String reason = need.check() == RequiredAccess.Check.OPERATORS
                 ? "Only an operator may do that."
-                : !name.isEmpty() && !caller.mayName(name)
-                        ? "The name doesn't begin with the tenant's."
-                        : "No ACL allows this login %s on the %s."
-                                .formatted(
-                                        need.operation(),
-                                        need.type()
-                                                .name()
-                                                .toLowerCase(Locale.ROOT)
-                                                .replace('_', ' '));
+                : RecentRefusals.whyNotAllowed(caller, need.operation(), need.type(), name);
         context.allowance()
                 .refusals()
                 .add(

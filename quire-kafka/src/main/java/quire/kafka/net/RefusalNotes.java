@@ -1,5 +1,9 @@
 package quire.kafka.net;
 
+import java.util.Map;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
+
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Set;
@@ -33,6 +37,10 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
             Errors.REBALANCE_IN_PROGRESS,
             Errors.DUPLICATE_SEQUENCE_NUMBER,
             Errors.GROUP_ID_NOT_FOUND);
+
+    /** What these need on a topic. For all other requests, the access policy notes which right was missing. */
+    private static final Map<ApiKeys, AclOperation> CHECKED_BY_HANDLERS = Map.of(
+            ApiKeys.METADATA, AclOperation.DESCRIBE, ApiKeys.PRODUCE, AclOperation.WRITE, ApiKeys.FETCH, AclOperation.READ, ApiKeys.SHARE_FETCH, AclOperation.READ);
 
     /** Writes and fetches are too many for reflection. */
     void search(ApiMessage response, int bytes) {
@@ -75,8 +83,7 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
                 name = NAME_FIELDS.contains(field.name()) ? text : name;
             }
         }
-        // The access policy notes those, with the right that was missing.
-        if (code != 0 && !(Errors.forCode(code).exception() instanceof AuthorizationException)) {
+        if (code != 0 && (CHECKED_BY_HANDLERS.containsKey(key) || !(Errors.forCode(code).exception() instanceof AuthorizationException))) {
             note(code, name, message);
         }
     }
@@ -89,7 +96,9 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
 
     private void note(short code, String subject, @Nullable String message) {
         Errors error = Errors.forCode(code);
-        if (error.exception() instanceof RetriableException ? LASTING.contains(error) : !ROUTINE.contains(error)) {
+        if (error == Errors.TOPIC_AUTHORIZATION_FAILED && CHECKED_BY_HANDLERS.get(key) instanceof AclOperation needed) {
+            refusals.add(caller, key, subject, error.name(), RecentRefusals.whyNotAllowed(caller, needed, ResourceType.TOPIC, subject));
+        } else if (error.exception() instanceof RetriableException ? LASTING.contains(error) : !ROUTINE.contains(error)) {
             refusals.add(
                     caller,
                     key,

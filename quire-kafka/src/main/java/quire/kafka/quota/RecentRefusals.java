@@ -1,5 +1,8 @@
 package quire.kafka.quota;
 
+import java.util.Locale;
+import org.apache.kafka.common.resource.ResourceType;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -61,6 +64,13 @@ public final class RecentRefusals {
                         && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name())
                 ? topic.name()
                 : "";
+    }
+
+    /** @param name empty if it isn't known */
+    public static String whyNotAllowed(Caller caller, AclOperation operation, ResourceType type, String name) {
+        return !name.isEmpty() && !caller.mayName(name)
+                ? "The name doesn't begin with the tenant's."
+                : "No ACL allows this login %s on the %s.".formatted(operation, type.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     }
 
     /** Does nothing unless the caller is a tenant. */

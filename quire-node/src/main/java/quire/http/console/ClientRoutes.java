@@ -1,5 +1,8 @@
 package quire.http.console;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -72,7 +75,8 @@ public final class ClientRoutes {
     private final NodeView node;
     private final SharedAnswer<Inventory> everything;
     private final SharedAnswer<String> publicCertificates;
-    private final Semaphore readers = new Semaphore(READERS_AT_ONCE, true);
+    private final Set<String> readingTenants = ConcurrentHashMap.newKeySet();
+private final Semaphore readers = new Semaphore(READERS_AT_ONCE, true);
 
     public ClientRoutes(NodeView node, SharedAnswer<Inventory> everything) {
         this.node = node;
@@ -189,6 +193,20 @@ public final class ClientRoutes {
     }
 
     private Response reading(Request request, Work work) {
+        if (!(request.pass().caller().tenant() instanceof String tenant)) {
+            return inTurn(request, work);
+        }
+        if (!readingTenants.add(tenant)) {
+            throw new ApiException(ApiException.TOO_MANY_REQUESTS, "this tenant is reading messages through this node already; try again");
+        }
+        try {
+            return inTurn(request, work);
+        } finally {
+            readingTenants.remove(tenant);
+        }
+    }
+
+    private Response inTurn(Request request, Work work) {
         return asCaller(request, (admin, clients) -> {
             if (!readers.tryAcquire(SEARCH_TIME.toSeconds(), TimeUnit.SECONDS)) {
                 throw new ApiException(
