@@ -22,7 +22,7 @@ can't tell whether its report counted, and drops it.
 
 A journal for usage alone would have made a bill one question. But it would be one more thing that every bill and every node depends on, and bytes in are spread over all journals anyway.
 
-**Hours.** Reports are differences, and totals are structures that can grow. So totals by the hour need only an entry by which the leader starts a new hour. The core has no wall clock yet.
+**Hours.** Reports are differences, and totals are structures that can grow. So totals by the hour need only an entry by which the leader starts a new hour. [That came later](hours-of-bills-go-to-a-topic.md).
 
 **Old totals.** Any node may hold the newest copy of any share, and may come back late. So each sends all that it has to journal 0, which keeps the largest of each, as the command used to.
 It must remember them for good: one row for each old node and tenant, which never grows afterwards. At 30 nodes and 30,000 tenants that could reach 900,000 rows on three nodes. That wasn't measured,

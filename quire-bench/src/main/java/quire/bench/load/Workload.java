@@ -1,5 +1,7 @@
 package quire.bench.load;
 
+import picocli.CommandLine;
+
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -167,7 +169,7 @@ public final class Workload {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Threads that generate load. They don't change the workload.")
+            showDefaultValue = CommandLine.Help.Visibility.NEVER, description = "Threads that generate load. They don't change the workload. Default: half the cores, up to 4.")
     public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     @Option(

@@ -33,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "Default: ${DEFAULT-VALUE}, from this machine's cores and memory.")
+            description = "Default: 3 to 30, by this machine's cores and memory.")
     int nodes = Math.clamp(Math.min(cores / CORES_PER_NODE, memoryBytes() / BYTES_PER_NODE), 3, 30);
 
     @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -42,7 +42,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--rate",
             paramLabel = "MSGS/S",
-            description = "Default: ${DEFAULT-VALUE}, from this machine's cores.")
+            description = "Default: " + MESSAGES_A_SECOND_PER_CORE + " for each core, up to 40 cores.")
     int rate = Math.min(cores, 40) * MESSAGES_A_SECOND_PER_CORE;
 
     @Option(names = "--json", description = "Print the load generator's report as JSON, and all else to stderr.")

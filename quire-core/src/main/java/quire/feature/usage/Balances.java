@@ -1,5 +1,9 @@
 package quire.feature.usage;
 
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -117,7 +121,7 @@ final class Balances {
     }
 
     private final List<Total> byNumber = new ArrayList<>();
-    private final Map<Payer, Total> byPayer = new HashMap<>();
+    private final NavigableMap<Payer, Total> byPayer = new TreeMap<>();
     private final BitSet active = new BitSet();
     private final BitSet changed = new BitSet();
     private final List<LedgerHour> closed = new ArrayList<>();
@@ -163,7 +167,7 @@ final class Balances {
     /** It may be an earlier hour, if the cluster's clocks have been put back. That hour then has several lists of rows. */
     void startHour(int hour) {
         if (hour != openHour && openHour != LedgerHour.UNKNOWN && closed.size() < MOST_HOURS_KEPT) {
-            LedgerHour ended = openRows(_ -> true);
+            LedgerHour ended = openRows(totalsIn(active));
             if (ended.rows().length > 0) {
                 closed.add(ended);
             }
@@ -176,12 +180,8 @@ final class Balances {
         openHour = hour;
     }
 
-    private LedgerHour openRows(Predicate<String> isTenantWanted) {
-        return LedgerHour.of(
-                openHour,
-                totalsIn(active)
-                        .filter(total -> !total.open().isZero() && isTenantWanted.test(total.payer.tenant()))
-                        .map(total ->
+    private LedgerHour openRows(Stream<Total> totals) {
+return LedgerHour.of(openHour, totals.filter(total -> total.inOpenHour != null && !total.inOpenHour.isZero()).map(total ->
                                 new LedgerHour.Row(total.number, total.open().traffic(), total.open().stored)));
     }
 
@@ -196,15 +196,11 @@ final class Balances {
 
     /** The open hour comes last. */
     LedgerExtract extract(int journal, Predicate<String> isTenantWanted) {
-        return new LedgerExtract(
-                journal,
-                firstSerial,
-                byNumber.stream()
-                        .filter(total -> isTenantWanted.test(total.payer.tenant()))
-                        .map(Total::toBalance)
-                        .toList(),
-                Stream.concat(closed.stream(), Stream.of(openRows(isTenantWanted)))
-                        .toList());
+        Collection<Total> wanted = isTenantWanted instanceof OneTenant(String name)
+                ? byPayer.subMap(new Payer(name, Long.MIN_VALUE), true, new Payer(name, Long.MAX_VALUE), true).values()
+                : byNumber.stream().filter(total -> isTenantWanted.test(total.payer.tenant())).toList();
+        return new LedgerExtract(journal, firstSerial, wanted.stream().map(Total::toBalance).toList(),
+                Stream.concat(closed.stream(), Stream.of(openRows(wanted.stream()))).toList());
     }
 
     /** A backup's hours go before any that this journal has closed itself. */

@@ -1,5 +1,7 @@
 package quire.feature.usage;
 
+import java.util.stream.Stream;
+
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -34,7 +36,7 @@ public record LedgerExtract(int journal, long firstSerial, List<Balance> balance
                 some,
                 hours.stream()
                         .map(each ->
-                                LedgerHour.of(each.hour(), each.decode().filter(row -> numbers.contains(row.number()))))
+                                LedgerHour.of(each.hour(), some.isEmpty() ? Stream.empty() : each.decode().filter(row -> numbers.contains(row.number()))))
                         .toList());
     }
 

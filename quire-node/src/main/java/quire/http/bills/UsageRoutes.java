@@ -76,7 +76,7 @@ public final class UsageRoutes {
 
     public Response ledgers(Request request) {
         return Response.bytes(
-                node.billing().statement(BillQuery.of(request)::wants).encode());
+                node.billing().statement(BillQuery.of(request).tenants()).encode());
     }
 
     /** The work is done where the archive's partition is led, since that is far more to read than the answer. */
@@ -113,7 +113,7 @@ public final class UsageRoutes {
         SortedSet<Integer> missing = new TreeSet<>();
         node.broker().cluster().topology().journals().forEach(row -> missing.add(row.id()));
         UsageStatement ledgers = UsageStatement.of(List.copyOf(new NodeSurvey(node, PATIENCE_FOR_LEDGERS)
-                .askAll(() -> node.billing().statement(query::wants), other -> new TenantClient(other).ledgers(query))
+                .askAll(() -> node.billing().statement(query.tenants()), other -> new TenantClient(other).ledgers(query))
                 .values()));
         ledgers.journals().forEach(missing::remove);
         List<String> gaps = new ArrayList<>();
@@ -125,7 +125,7 @@ public final class UsageRoutes {
                 LedgerHour.hourOf(query.from().toEpochMilli()),
                 LedgerHour.hourOf(query.to().toEpochMilli()),
                 LedgerHour.hourOf(System.currentTimeMillis()),
-                payer -> query.wants(payer.tenant())
+                payer -> query.tenants().test(payer.tenant())
                         ? Optional.of(payer.billName(catalog.tenants()))
                         : Optional.empty());
         if (bills.needsArchive()) {

@@ -1,5 +1,8 @@
 package quire.http.client;
 
+import java.util.function.Predicate;
+import quire.feature.usage.OneTenant;
+
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +41,9 @@ public record BillQuery(@Nullable String tenant, int part, Instant from, Instant
         return new BillQuery(null, part, from, to);
     }
 
-    public boolean wants(String name) {
-        return tenant == null ? UsageArchive.partitionOf(name) == part : tenant.equals(name);
-    }
+    public Predicate<String> tenants() {
+return tenant == null ? name -> UsageArchive.partitionOf(name) == part : new OneTenant(tenant);
+}
 
     String toParameters() {
         return (tenant == null ? "part=" + part : "tenant=" + ApiClient.escape(tenant)) + "&from=" + from + "&to=" + to;

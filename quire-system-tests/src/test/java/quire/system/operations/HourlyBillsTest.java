@@ -1,5 +1,12 @@
 package quire.system.operations;
 
+import quire.http.client.ApiClient;
+import quire.http.client.BillQuery;
+import quire.http.client.HttpAccess;
+import quire.http.client.TenantClient;
+import quire.model.metadata.Address;
+import quire.system.NodeProcess;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -50,10 +57,11 @@ class HourlyBillsTest {
                 written.add(1070L + hour);
             }
         }
-        Await.until(
-                "the archive exists",
-                PATIENCE,
-                () -> cluster.admin().listTopics().names().get().contains(Topic.USAGE));
+        Await.until("only the archive has the first day", PATIENCE, () -> {
+            NodeProcess leader = cluster.leaderOf("shop.orders", 0);
+            var node = new ApiClient(new Address(leader.host(), leader.port()), PATIENCE, HttpAccess.OPEN);
+            return new TenantClient(node).ledgers(BillQuery.ofTenant("shop", first, at(1))).ledgers().stream().anyMatch(ledger -> ledger.firstSerial() > 0);
+        });
         goTo(HOURS);
         cluster.quire("tenant", "delete", "shop", "--with-topics").checked();
 
