@@ -1,5 +1,7 @@
 package quire.admin;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,11 +14,11 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class ReadLimitsTest {
     private static void check(CompressionType codec, SimpleRecord... records) {
-        MemoryRecords.withRecords(Compression.of(codec).build(), records).batches()
+        MemoryRecords.withRecords(Compression.of(codec).build(), records)
+                .batches()
                 .forEach(batch -> ReadLimits.inANode(Duration.ofMinutes(1)).check((DefaultRecordBatch) batch));
     }
 
@@ -29,6 +31,7 @@ class ReadLimitsTest {
 
         check(codec, tombstone, large, tombstone);
         assertThatThrownBy(() -> check(codec, large, tombstone, large)).hasMessageContaining("too large");
-        assertThatThrownBy(() -> check(codec, tombstone, new SimpleRecord(0, new byte[0], new byte[0], many))).hasMessageContaining("too large");
+        assertThatThrownBy(() -> check(codec, tombstone, new SimpleRecord(0, new byte[0], new byte[0], many)))
+                .hasMessageContaining("too large");
     }
 }

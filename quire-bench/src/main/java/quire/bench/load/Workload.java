@@ -1,12 +1,11 @@
 package quire.bench.load;
 
-import picocli.CommandLine;
-
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import quire.bench.wire.BenchException;
 import quire.input.Converters;
@@ -169,7 +168,9 @@ public final class Workload {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            showDefaultValue = CommandLine.Help.Visibility.NEVER, description = "Threads that generate load. They don't change the workload. Default: half the cores, up to 4.")
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description =
+                    "Threads that generate load. They don't change the workload. Default: half the cores, up to 4.")
     public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     @Option(

@@ -30,10 +30,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private final int cores = Runtime.getRuntime().availableProcessors();
 
-    @Option(
-            names = "--nodes",
-            paramLabel = "N",
-            description = "Default: 3 to 30, by this machine's cores and memory.")
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: 3 to 30, by this machine's cores and memory.")
     int nodes = Math.clamp(Math.min(cores / CORES_PER_NODE, memoryBytes() / BYTES_PER_NODE), 3, 30);
 
     @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

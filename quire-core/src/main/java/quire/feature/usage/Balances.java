@@ -1,15 +1,12 @@
 package quire.feature.usage;
 
-import java.util.Collection;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +178,10 @@ final class Balances {
     }
 
     private LedgerHour openRows(Stream<Total> totals) {
-return LedgerHour.of(openHour, totals.filter(total -> total.inOpenHour != null && !total.inOpenHour.isZero()).map(total ->
+        return LedgerHour.of(
+                openHour,
+                totals.filter(total -> total.inOpenHour != null && !total.inOpenHour.isZero())
+                        .map(total ->
                                 new LedgerHour.Row(total.number, total.open().traffic(), total.open().stored)));
     }
 
@@ -197,10 +197,17 @@ return LedgerHour.of(openHour, totals.filter(total -> total.inOpenHour != null &
     /** The open hour comes last. */
     LedgerExtract extract(int journal, Predicate<String> isTenantWanted) {
         Collection<Total> wanted = isTenantWanted instanceof OneTenant(String name)
-                ? byPayer.subMap(new Payer(name, Long.MIN_VALUE), true, new Payer(name, Long.MAX_VALUE), true).values()
-                : byNumber.stream().filter(total -> isTenantWanted.test(total.payer.tenant())).toList();
-        return new LedgerExtract(journal, firstSerial, wanted.stream().map(Total::toBalance).toList(),
-                Stream.concat(closed.stream(), Stream.of(openRows(wanted.stream()))).toList());
+                ? byPayer.subMap(new Payer(name, Long.MIN_VALUE), true, new Payer(name, Long.MAX_VALUE), true)
+                        .values()
+                : byNumber.stream()
+                        .filter(total -> isTenantWanted.test(total.payer.tenant()))
+                        .toList();
+        return new LedgerExtract(
+                journal,
+                firstSerial,
+                wanted.stream().map(Total::toBalance).toList(),
+                Stream.concat(closed.stream(), Stream.of(openRows(wanted.stream())))
+                        .toList());
     }
 
     /** A backup's hours go before any that this journal has closed itself. */

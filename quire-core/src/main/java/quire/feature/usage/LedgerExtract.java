@@ -1,7 +1,5 @@
 package quire.feature.usage;
 
-import java.util.stream.Stream;
-
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -9,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -35,8 +34,11 @@ public record LedgerExtract(int journal, long firstSerial, List<Balance> balance
                 firstSerial,
                 some,
                 hours.stream()
-                        .map(each ->
-                                LedgerHour.of(each.hour(), some.isEmpty() ? Stream.empty() : each.decode().filter(row -> numbers.contains(row.number()))))
+                        .map(each -> LedgerHour.of(
+                                each.hour(),
+                                some.isEmpty()
+                                        ? Stream.empty()
+                                        : each.decode().filter(row -> numbers.contains(row.number()))))
                         .toList());
     }
 

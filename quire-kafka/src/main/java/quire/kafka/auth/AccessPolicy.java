@@ -1,19 +1,17 @@
 package quire.kafka.auth;
 
-import org.apache.kafka.common.errors.AuthorizationException;
-import quire.kafka.quota.RecentRefusals;
-import quire.kafka.spec.MessageField;
-
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
+import quire.kafka.quota.RecentRefusals;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Audited;
+import quire.kafka.spec.MessageField;
 import quire.kafka.spec.RequiredAccess;
 
 /** Stands between clients and every handler. It checks what a request needs, and tells the audit log. */
@@ -36,7 +34,7 @@ public final class AccessPolicy {
         }
         CompletableFuture<? extends ApiMessage> reply = api.handler().apply(context, request);
         if (audited != Audited.ALWAYS) {
-Errors ofItems = refusalOf(access, context, true);
+            Errors ofItems = refusalOf(access, context, true);
             if (ofItems != Errors.NONE) {
                 RequestAudit.refused(context, ofItems);
             }
@@ -44,12 +42,16 @@ Errors ofItems = refusalOf(access, context, true);
         }
         return reply.whenCompleteAsync(
                 (response, failure) -> {
-RequestAudit.served(context, access, request, response, failure);
-// Only the reply tells, since a right on the cluster may stand in for an item's own.
-if (failure == null && MessageField.valuesOf("errorCode", response).anyMatch(code -> Errors.forCode((Short) code).exception() instanceof AuthorizationException)) {
-var _ = refusalOf(access, context, true);
-}
-},
+                    RequestAudit.served(context, access, request, response, failure);
+                    // Only the reply tells, since a right on the cluster may stand in for an item's own.
+                    if (failure == null
+                            && MessageField.valuesOf("errorCode", response)
+                                    .anyMatch(
+                                            code -> Errors.forCode((Short) code).exception()
+                                                    instanceof AuthorizationException)) {
+                        var _ = refusalOf(access, context, true);
+                    }
+                },
                 context.executor());
     }
 

@@ -1,13 +1,11 @@
 package quire.kafka.net;
 
-import java.util.Map;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.resource.ResourceType;
-
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -15,6 +13,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
 import quire.kafka.quota.RecentRefusals;
@@ -40,7 +39,14 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
 
     /** What these need on a topic. For all other requests, the access policy notes which right was missing. */
     private static final Map<ApiKeys, AclOperation> CHECKED_BY_HANDLERS = Map.of(
-            ApiKeys.METADATA, AclOperation.DESCRIBE, ApiKeys.PRODUCE, AclOperation.WRITE, ApiKeys.FETCH, AclOperation.READ, ApiKeys.SHARE_FETCH, AclOperation.READ);
+            ApiKeys.METADATA,
+            AclOperation.DESCRIBE,
+            ApiKeys.PRODUCE,
+            AclOperation.WRITE,
+            ApiKeys.FETCH,
+            AclOperation.READ,
+            ApiKeys.SHARE_FETCH,
+            AclOperation.READ);
 
     /** Writes and fetches are too many for reflection. */
     void search(ApiMessage response, int bytes) {
@@ -83,7 +89,9 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
                 name = NAME_FIELDS.contains(field.name()) ? text : name;
             }
         }
-        if (code != 0 && (CHECKED_BY_HANDLERS.containsKey(key) || !(Errors.forCode(code).exception() instanceof AuthorizationException))) {
+        if (code != 0
+                && (CHECKED_BY_HANDLERS.containsKey(key)
+                        || !(Errors.forCode(code).exception() instanceof AuthorizationException))) {
             note(code, name, message);
         }
     }
@@ -97,8 +105,15 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
     private void note(short code, String subject, @Nullable String message) {
         Errors error = Errors.forCode(code);
         if (error == Errors.TOPIC_AUTHORIZATION_FAILED && CHECKED_BY_HANDLERS.get(key) instanceof AclOperation needed) {
-            refusals.add(caller, key, subject, error.name(), RecentRefusals.whyNotAllowed(caller, needed, ResourceType.TOPIC, subject));
-        } else if (error.exception() instanceof RetriableException ? LASTING.contains(error) : !ROUTINE.contains(error)) {
+            refusals.add(
+                    caller,
+                    key,
+                    subject,
+                    error.name(),
+                    RecentRefusals.whyNotAllowed(caller, needed, ResourceType.TOPIC, subject));
+        } else if (error.exception() instanceof RetriableException
+                ? LASTING.contains(error)
+                : !ROUTINE.contains(error)) {
             refusals.add(
                     caller,
                     key,

@@ -1,15 +1,14 @@
 package quire.kafka.quota;
 
-import java.util.Locale;
-import org.apache.kafka.common.resource.ResourceType;
-
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.UUID;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.resource.ResourceType;
 import quire.kafka.Caller;
 import quire.kafka.names.Namespace;
 import quire.model.metadata.Catalog;
@@ -70,7 +69,9 @@ public final class RecentRefusals {
     public static String whyNotAllowed(Caller caller, AclOperation operation, ResourceType type, String name) {
         return !name.isEmpty() && !caller.mayName(name)
                 ? "The name doesn't begin with the tenant's."
-                : "No ACL allows this login %s on the %s.".formatted(operation, type.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+                : "No ACL allows this login %s on the %s."
+                        .formatted(
+                                operation, type.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     }
 
     /** Does nothing unless the caller is a tenant. */

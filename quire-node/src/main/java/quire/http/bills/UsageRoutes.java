@@ -113,7 +113,9 @@ public final class UsageRoutes {
         SortedSet<Integer> missing = new TreeSet<>();
         node.broker().cluster().topology().journals().forEach(row -> missing.add(row.id()));
         UsageStatement ledgers = UsageStatement.of(List.copyOf(new NodeSurvey(node, PATIENCE_FOR_LEDGERS)
-                .askAll(() -> node.billing().statement(query.tenants()), other -> new TenantClient(other).ledgers(query))
+                .askAll(
+                        () -> node.billing().statement(query.tenants()),
+                        other -> new TenantClient(other).ledgers(query))
                 .values()));
         ledgers.journals().forEach(missing::remove);
         List<String> gaps = new ArrayList<>();

@@ -1,11 +1,10 @@
 package quire.http.client;
 
-import java.util.function.Predicate;
-import quire.feature.usage.OneTenant;
-
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quire.feature.usage.OneTenant;
 import quire.feature.usage.UsageArchive;
 import quire.http.Request;
 import quire.input.InputException;
@@ -42,8 +41,8 @@ public record BillQuery(@Nullable String tenant, int part, Instant from, Instant
     }
 
     public Predicate<String> tenants() {
-return tenant == null ? name -> UsageArchive.partitionOf(name) == part : new OneTenant(tenant);
-}
+        return tenant == null ? name -> UsageArchive.partitionOf(name) == part : new OneTenant(tenant);
+    }
 
     String toParameters() {
         return (tenant == null ? "part=" + part : "tenant=" + ApiClient.escape(tenant)) + "&from=" + from + "&to=" + to;

@@ -1,13 +1,12 @@
 package quire.http.console;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -76,7 +75,7 @@ public final class ClientRoutes {
     private final SharedAnswer<Inventory> everything;
     private final SharedAnswer<String> publicCertificates;
     private final Set<String> readingTenants = ConcurrentHashMap.newKeySet();
-private final Semaphore readers = new Semaphore(READERS_AT_ONCE, true);
+    private final Semaphore readers = new Semaphore(READERS_AT_ONCE, true);
 
     public ClientRoutes(NodeView node, SharedAnswer<Inventory> everything) {
         this.node = node;
@@ -197,7 +196,9 @@ private final Semaphore readers = new Semaphore(READERS_AT_ONCE, true);
             return inTurn(request, work);
         }
         if (!readingTenants.add(tenant)) {
-            throw new ApiException(ApiException.TOO_MANY_REQUESTS, "this tenant is reading messages through this node already; try again");
+            throw new ApiException(
+                    ApiException.TOO_MANY_REQUESTS,
+                    "this tenant is reading messages through this node already; try again");
         }
         try {
             return inTurn(request, work);

@@ -1,14 +1,8 @@
 package quire.system.operations;
 
-import quire.http.client.ApiClient;
-import quire.http.client.BillQuery;
-import quire.http.client.HttpAccess;
-import quire.http.client.TenantClient;
-import quire.model.metadata.Address;
-import quire.system.NodeProcess;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,8 +16,15 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import quire.model.metadata.Topic;
+import quire.feature.usage.LedgerExtract;
+import quire.feature.usage.LedgerHour;
+import quire.http.client.ApiClient;
+import quire.http.client.BillQuery;
+import quire.http.client.HttpAccess;
+import quire.http.client.TenantClient;
+import quire.model.metadata.Address;
 import quire.system.Await;
+import quire.system.NodeProcess;
 import quire.system.Processes;
 import quire.system.ShiftedClocks;
 import quire.system.TestCluster;
@@ -57,11 +58,7 @@ class HourlyBillsTest {
                 written.add(1070L + hour);
             }
         }
-        Await.until("only the archive has the first day", PATIENCE, () -> {
-            NodeProcess leader = cluster.leaderOf("shop.orders", 0);
-            var node = new ApiClient(new Address(leader.host(), leader.port()), PATIENCE, HttpAccess.OPEN);
-            return new TenantClient(node).ledgers(BillQuery.ofTenant("shop", first, at(1))).ledgers().stream().anyMatch(ledger -> ledger.firstSerial() > 0);
-        });
+        Await.until("only the archive has the first day", PATIENCE, () -> ledger().firstSerial() > 0);
         goTo(HOURS);
         cluster.quire("tenant", "delete", "shop", "--with-topics").checked();
 
@@ -96,10 +93,18 @@ class HourlyBillsTest {
         Await.until(
                 "the journal has begun hour " + hour,
                 PATIENCE,
-                () -> cluster.node(1)
-                        .get("/api/bills?tenant=shop&from=" + at(hour) + "&to=" + at(hour + 1))
-                        .body()
-                        .contains("storedBytes"));
+                () -> ledger().hours().getLast().hour() == LedgerHour.hourOf(at(hour).toEpochMilli()));
+    }
+
+    /** Of the journal that has the tenant's partition. */
+    private LedgerExtract ledger() throws IOException {
+        NodeProcess leader = cluster.leaderOf("shop.orders", 0);
+        var node = new ApiClient(new Address(leader.host(), leader.port()), PATIENCE, HttpAccess.OPEN);
+        return new TenantClient(node)
+                .ledgers(BillQuery.ofTenant("shop", first, at(1))).ledgers().stream()
+                        .filter(ledger -> !ledger.balances().isEmpty())
+                        .findFirst()
+                        .orElseThrow();
     }
 
     private Processes.Result usage(String... arguments) {

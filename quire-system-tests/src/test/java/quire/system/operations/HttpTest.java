@@ -63,10 +63,15 @@ class HttpTest {
 
     @Test
     void theReferenceHasEveryMetricThatIsScraped() {
-        List<String> scraped = allMetrics().lines().filter(line -> line.startsWith("# TYPE quire_"))
-                .map(line -> line.replaceFirst("# TYPE (\\S+) (\\S+)", "| `$1` | $2 |")).toList();
+        List<String> scraped = allMetrics()
+                .lines()
+                .filter(line -> line.startsWith("# TYPE quire_"))
+                .map(line -> line.replaceFirst("# TYPE (\\S+) (\\S+)", "| `$1` | $2 |"))
+                .toList();
 
-        assertThat(Distribution.checkout().resolve("docs/reference/metrics.md")).content().contains(scraped);
+        assertThat(Distribution.checkout().resolve("docs/reference/metrics.md"))
+                .content()
+                .contains(scraped);
     }
 
     @Test

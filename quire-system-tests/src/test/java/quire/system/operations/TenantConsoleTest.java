@@ -256,7 +256,9 @@ class TenantConsoleTest {
 
         logIn(acme, "");
         browser.awaitText("#usage", "Written\\s+[1-9][\\d.]* [kM]B.*Stored\\s+[1-9]");
-        browser.awaitText("main", "acme.reports\\s+Metadata\\s+payroll\\s+TOPIC_AUTHORIZATION_FAILED\\s+No ACL allows this login DESCRIBE");
+        browser.awaitText(
+                "main",
+                "acme.reports\\s+Metadata\\s+payroll\\s+TOPIC_AUTHORIZATION_FAILED\\s+No ACL allows this login DESCRIBE");
         browser.awaitText("main", "acme\\s+Produce\\s+payroll\\s+MESSAGE_TOO_LARGE");
         browser.awaitText("main", "8 of 4,000.*acme.reports\\s+by ACLs");
         screenshot("tenant");
