@@ -1,5 +1,14 @@
 package quire.groups;
 
+import quire.model.metadata.AdminCommand;
+import org.junit.jupiter.api.BeforeEach;
+import quire.kafka.cluster.TopicIds;
+import quire.model.metadata.Change;
+import java.util.Map;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -38,7 +47,14 @@ class TransactionalOffsetsTest {
     private final GroupsFixture groups = GroupsFixture.inUse();
     private final InMemoryBroker broker = groups.broker;
 
-    @AfterEach
+    /** The fixture's topic has an id as earlier releases made them, with its number in it. */
+@BeforeEach
+void recreateTopicWithAnOpaqueId() {
+broker.change(new Change.RemoveTopic(groups.topic(TOPIC).number()));
+broker.administer(List.of(new AdminCommand.CreateTopic(TOPIC, 4, Map.of(), TopicIds.newSalt())), 0).join();
+}
+
+@AfterEach
     void close() {
         groups.close();
     }
@@ -74,7 +90,8 @@ class TransactionalOffsetsTest {
     @Test
     void aLateEndDoesNotBringADeletedGroupBack() {
         send(1, 1, 9);
-        assertThat(new GroupRequests(groups).delete(GROUP)).isEqualTo(Errors.NONE);
+groups.failOver();
+assertThat(new GroupRequests(groups).delete(GROUP)).isEqualTo(Errors.NONE);
         groups.failOver();
 
         end(1, 1, true);
@@ -84,7 +101,42 @@ class TransactionalOffsetsTest {
     }
 
     @Test
-    void aCommitThatItsTransactionsEndHasOvertakenIsRefused() {
+    void aLateEndDoesNotBringADeletedOffsetBack() {
+send(1, 1, 9);
+var deletion = new OffsetDeleteRequestData().setGroupId(GROUP);
+deletion.topics().add(new OffsetDeleteRequestTopic().setName(TOPIC).setPartitions(List.of(new OffsetDeleteRequestPartition())));
+assertThat(groups.<OffsetDeleteResponseData>ask(deletion, 0).errorCode()).isZero();
+
+end(1, 1, true);
+
+assertThat(stableOffset()).isEqualTo(-1);
+}
+
+@Test
+void aFirstOffsetThatIsPendingIsListedAsUnstable() {
+send(1, 1, 9);
+
+OffsetFetchResponseData all = groups.ask(new OffsetFetchRequestData().setRequireStable(true).setGroupId(GROUP).setTopics(null), 7);
+
+assertThat(all.topics().getFirst().partitions().getFirst().errorCode()).isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT.code());
+}
+
+@Test
+void aDeletedTenantsPendingOffsetDoesNotReachTheNextTenantOfItsName() {
+broker.putTenant("acme", GroupRequests.login("acme"), Map.of());
+assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
+
+broker.change(new Change.RemoveTenant("acme"));
+broker.putTenant("acme", GroupRequests.login("acme"), Map.of());
+
+assertThat(stableOffset()).isEqualTo(-1);
+end(1, 1, true);
+groups.failOver();
+assertThat(stableOffset()).isEqualTo(-1);
+}
+
+@Test
+void aCommitThatItsTransactionsEndHasOvertakenIsRefused() {
         CompletableFuture<Enlisted> late = new CompletableFuture<>();
         broker.transactions.enlisted = late;
         CompletableFuture<Errors> commit = trySend(GROUP, 1, 9);

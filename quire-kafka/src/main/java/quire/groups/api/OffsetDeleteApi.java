@@ -65,10 +65,7 @@ public record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
         int end = Math.min(topics.size(), first + TOPICS_PER_TURN);
         var piece = new OffsetDeleteRequestData().setGroupId(group);
         piece.topics().addAll(topics.subList(first, end));
-        CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(context.caller(), group, turn -> {
-            turn.beginDeletion(context);
-            return turn.library().deleteOffsets(caller(context), piece, BufferSupplier.NO_CACHING);
-        });
+        CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(context.caller(), group, turn -> turn.deleteOffsets(context, piece));
         if (end == topics.size()) {
             return deleted;
         }

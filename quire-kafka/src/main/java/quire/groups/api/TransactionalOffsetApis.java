@@ -76,9 +76,7 @@ public record TransactionalOffsetApis(Broker broker, Coordinator coordinator, Of
 
     private CompletableFuture<TxnOffsetCommitResponseData> commit(
             RequestContext context, TxnOffsetCommitRequestData request) {
-        if (context.caller().namespace().toShort(request.groupId()).isEmpty()) {
-            throw Errors.INVALID_GROUP_ID.exception();
-        }
+        EmptyGroupId.refuse(context, request.groupId(), Errors.INVALID_GROUP_ID);
         var producer = new ProducerSession(request.transactionalId(), request.producerId(), request.producerEpoch());
         // A shard honours no permit that was asked for before it was loaded.
         coordinator.openShardOf(request.groupId());

@@ -1,5 +1,10 @@
 package quire.groups.coordinator;
 
+import java.util.ArrayList;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
+
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -173,12 +178,33 @@ public final class GroupTurn {
     }
 
     /** For the last moment before the group, or some of its offsets, are deleted. */
-    public void beginDeletion(RequestContext context) {
+    private void beginDeletion(RequestContext context) {
         context.requireClient();
         library.writers().noteDeletionIn(groupId);
     }
 
-    /** A deferred group has no live members, and is deleted without being loaded. */
+    public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(RequestContext context, OffsetDeleteRequestData request) {
+requireLoaded();
+beginDeletion(context);
+return library.runtime().scheduleWriteOperation("delete-offsets", shard.partition,
+  state -> withPendingToo(state.deleteOffsets(EmbeddedGroupCoordinator.caller(context), request)))
+ .exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException("delete-offsets", "some offsets", failure,
+   (error, _) -> new OffsetDeleteResponseData().setErrorCode(error.code()), LOG));
+}
+
+/** The library writes tombstones only for the offsets that it knows of. */
+private CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> withPendingToo(CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> deletion) {
+Set<TopicPartition> pending = unstableOffsets();
+List<CoordinatorRecord> tombstones = new ArrayList<>(deletion.records());
+for (var topic : deletion.response().topics()) {
+for (var partition : topic.partitions()) {
+if (partition.errorCode() == Errors.NONE.code() && pending.contains(new TopicPartition(topic.name(), partition.partitionIndex()))) {
+tombstones.add(GroupCoordinatorRecordHelpers.newOffsetCommitTombstoneRecord(groupId, topic.name(), partition.partitionIndex()));
+}}}
+return new CoordinatorResult<>(tombstones, deletion.response());
+}
+
+/** A deferred group has no live members, and is deleted without being loaded. */
     public CompletableFuture<Errors> delete(RequestContext context, Broker broker) {
         beginDeletion(context);
         isDeletingGroup = true;

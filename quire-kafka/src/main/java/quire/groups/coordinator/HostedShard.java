@@ -95,11 +95,17 @@ final class HostedShard implements GroupWork {
         leases = new OffsetLeases(GroupCoordinatorServices.offsetsOf(built));
     }
 
-    /** Once the library has finished loading. */
+    /** Once every record has been replayed. A group that has only pending offsets exists too. */
+void finishReplay() {
+transactions.finishLoading();
+transactions.groupIds().forEach(groupId -> GroupCoordinatorServices.ensureGroup(Objects.requireNonNull(groups), groupId));
+}
+
+/** Once the library has finished loading. */
     void activate() {
         log.index().groupIds(true).forEach(groupId -> measure(groupId, true));
         isOpen = true;
-        transactions.finishLoading();
+        
         activated.complete(null);
         log.compactIfDue();
     }

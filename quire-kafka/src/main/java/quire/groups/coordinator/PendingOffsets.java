@@ -94,10 +94,10 @@ final class PendingOffsets {
         return byPartition.subMap(first, nextGroups).values().stream().flatMap(List::stream);
     }
 
-    Stream<PendingOffset> ofTenant(String tenant) {
+    Stream<PendingOffset> all() {
         return byPartition.values().stream()
                 .flatMap(List::stream)
-                .filter(offset -> Topic.tenantOf(offset.key().group()).equals(tenant));
+                ;
     }
 
     /** Returns their tombstones, in the same order. */

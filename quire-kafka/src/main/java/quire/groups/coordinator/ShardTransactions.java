@@ -126,7 +126,11 @@ final class ShardTransactions {
         return own.isEmpty() && isAll ? written.thenCompose(_ -> log.confirm()) : written.thenApply(_ -> isAll);
     }
 
-    boolean hasAnyIn(String groupId) {
+    Stream<String> groupIds() {
+return pending.all().map(offset -> offset.key().group()).distinct();
+}
+
+boolean hasAnyIn(String groupId) {
         return pending.ofGroup(groupId).findAny().isPresent();
     }
 
@@ -155,7 +159,7 @@ final class ShardTransactions {
     }
 
     void forgetTenant(String tenant) {
-        var _ = log.appendBesideLibrary(pending.remove(pending.ofTenant(tenant).toList()));
+        var _ = log.appendBesideLibrary(pending.remove(pending.all().filter(offset -> Topic.tenantOf(offset.key().group()).equals(tenant)).toList()));
     }
 
     List<PendingOffsets.Transaction> takeOverdue() {

@@ -1,5 +1,8 @@
 package quire.feature.transactions.coordinator;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +44,10 @@ public final class CoordinatorService implements TransactionDesk {
     /** The ends that the host is working on. Repeats are dropped meanwhile, so that they can't pile up. */
     private final Set<EndOffsets> ending = new HashSet<>();
 
-    private volatile @Nullable OffsetHost host;
+    /** By tenant. They are made at a tick, so that one who asks without pause can't hold the engine. */
+private final Map<Optional<String>, CompletableFuture<Optional<List<Answer>>>> listings = new ConcurrentHashMap<>();
+
+private volatile @Nullable OffsetHost host;
 
     public CoordinatorService(NodeContext node) {
         this.node = node;
@@ -117,12 +123,15 @@ public final class CoordinatorService implements TransactionDesk {
 
     @Override
     public CompletableFuture<Optional<List<Answer>>> list(@Nullable String tenant) {
-        return node.barrier()
-                .sync()
-                .thenComposeAsync(
-                        isCurrent -> isCurrent ? listNow(tenant) : CompletableFuture.completedFuture(Optional.empty()),
-                        node.engine());
-    }
+        return node.barrier().sync().thenCompose(isCurrent -> isCurrent ? listings.computeIfAbsent(Optional.ofNullable(tenant), _ -> new CompletableFuture<>()) : CompletableFuture.completedFuture(Optional.empty()));
+}
+
+@Override
+public void tick() {
+for (Optional<String> tenant : List.copyOf(listings.keySet())) {
+var _ = listNow(tenant.orElse(null)).thenAccept(Objects.requireNonNull(listings.remove(tenant))::complete);
+}
+}
 
     /** A journal that has no leader would be missing from every node's list, so then there is none. */
     private CompletableFuture<Optional<List<Answer>>> listNow(@Nullable String tenant) {

@@ -1,5 +1,9 @@
 package quire.feature.transactions.state;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLists;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,15 +46,22 @@ public sealed interface CoordinatorEntry extends FeaturePayload {
                     row.isOpen() ? row.revision() : position,
                     row.isOpen() ? row.changedMillis() : nowMillis,
                     row.grant(),
-                    Stream.concat(row.enlisted().stream(), partitionIds.stream())
-                            .sorted()
-                            .distinct()
-                            .toList(),
+                    addedTo(row.enlisted()),
                     row.latest(),
                     Ending.NONE);
         }
 
-        @Override
+        /** It runs on every replica for each widening, so it copies a wide transaction's list without boxing or sorting that. */
+private List<Long> addedTo(List<Long> enlisted) {
+var all = new LongArrayList(enlisted);
+partitionIds.stream().mapToLong(Long::longValue).sorted().forEachOrdered(id -> {
+int place = Arrays.binarySearch(all.elements(), 0, all.size(), id);
+if (place < 0) { all.add(-place - 1, id); }
+});
+return LongLists.unmodifiable(all);
+}
+
+@Override
         public int fieldBytes() {
             return 32 + transactionalId().length() + Long.BYTES * partitionIds.size();
         }
