@@ -1,14 +1,5 @@
 package quire.groups;
 
-import quire.model.metadata.AdminCommand;
-import org.junit.jupiter.api.BeforeEach;
-import quire.kafka.cluster.TopicIds;
-import quire.model.metadata.Change;
-import java.util.Map;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
-import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -16,9 +7,14 @@ import static quire.groups.GroupsFixture.eventually;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -31,6 +27,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +35,10 @@ import quire.feature.transactions.protocol.Decision;
 import quire.feature.transactions.protocol.TransactionMessage.Enlisted;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.ScriptedTransactions;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Outcome;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Change;
 
 class TransactionalOffsetsTest {
     private static final String ID = "acme.payments";
@@ -48,13 +48,14 @@ class TransactionalOffsetsTest {
     private final InMemoryBroker broker = groups.broker;
 
     /** The fixture's topic has an id as earlier releases made them, with its number in it. */
-@BeforeEach
-void recreateTopicWithAnOpaqueId() {
-broker.change(new Change.RemoveTopic(groups.topic(TOPIC).number()));
-broker.administer(List.of(new AdminCommand.CreateTopic(TOPIC, 4, Map.of(), TopicIds.newSalt())), 0).join();
-}
+    @BeforeEach
+    void recreateTopicWithAnOpaqueId() {
+        broker.change(new Change.RemoveTopic(groups.topic(TOPIC).number()));
+        broker.administer(List.of(new AdminCommand.CreateTopic(TOPIC, 4, Map.of(), TopicIds.newSalt())), 0)
+                .join();
+    }
 
-@AfterEach
+    @AfterEach
     void close() {
         groups.close();
     }
@@ -90,8 +91,8 @@ broker.administer(List.of(new AdminCommand.CreateTopic(TOPIC, 4, Map.of(), Topic
     @Test
     void aLateEndDoesNotBringADeletedGroupBack() {
         send(1, 1, 9);
-groups.failOver();
-assertThat(new GroupRequests(groups).delete(GROUP)).isEqualTo(Errors.NONE);
+        groups.failOver();
+        assertThat(new GroupRequests(groups).delete(GROUP)).isEqualTo(Errors.NONE);
         groups.failOver();
 
         end(1, 1, true);
@@ -102,41 +103,51 @@ assertThat(new GroupRequests(groups).delete(GROUP)).isEqualTo(Errors.NONE);
 
     @Test
     void aLateEndDoesNotBringADeletedOffsetBack() {
-send(1, 1, 9);
-var deletion = new OffsetDeleteRequestData().setGroupId(GROUP);
-deletion.topics().add(new OffsetDeleteRequestTopic().setName(TOPIC).setPartitions(List.of(new OffsetDeleteRequestPartition())));
-assertThat(groups.<OffsetDeleteResponseData>ask(deletion, 0).errorCode()).isZero();
+        send(1, 1, 9);
+        var deletion = new OffsetDeleteRequestData().setGroupId(GROUP);
+        deletion.topics()
+                .add(new OffsetDeleteRequestTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+        assertThat(groups.<OffsetDeleteResponseData>ask(deletion, 0).errorCode())
+                .isZero();
 
-end(1, 1, true);
+        end(1, 1, true);
 
-assertThat(stableOffset()).isEqualTo(-1);
-}
+        assertThat(stableOffset()).isEqualTo(-1);
+    }
 
-@Test
-void aFirstOffsetThatIsPendingIsListedAsUnstable() {
-send(1, 1, 9);
+    @Test
+    void aFirstOffsetThatIsPendingIsListedAsUnstable() {
+        send(1, 1, 9);
 
-OffsetFetchResponseData all = groups.ask(new OffsetFetchRequestData().setRequireStable(true).setGroupId(GROUP).setTopics(null), 7);
+        OffsetFetchResponseData all = groups.ask(
+                new OffsetFetchRequestData()
+                        .setRequireStable(true)
+                        .setGroupId(GROUP)
+                        .setTopics(null),
+                7);
 
-assertThat(all.topics().getFirst().partitions().getFirst().errorCode()).isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT.code());
-}
+        assertThat(all.topics().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT.code());
+    }
 
-@Test
-void aDeletedTenantsPendingOffsetDoesNotReachTheNextTenantOfItsName() {
-broker.putTenant("acme", GroupRequests.login("acme"), Map.of());
-assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
+    @Test
+    void aDeletedTenantsPendingOffsetDoesNotReachTheNextTenantOfItsName() {
+        broker.putTenant("acme", GroupRequests.login("acme"), Map.of());
+        assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
 
-broker.change(new Change.RemoveTenant("acme"));
-broker.putTenant("acme", GroupRequests.login("acme"), Map.of());
+        broker.change(new Change.RemoveTenant("acme"));
+        broker.putTenant("acme", GroupRequests.login("acme"), Map.of());
 
-assertThat(stableOffset()).isEqualTo(-1);
-end(1, 1, true);
-groups.failOver();
-assertThat(stableOffset()).isEqualTo(-1);
-}
+        assertThat(stableOffset()).isEqualTo(-1);
+        end(1, 1, true);
+        groups.failOver();
+        assertThat(stableOffset()).isEqualTo(-1);
+    }
 
-@Test
-void aCommitThatItsTransactionsEndHasOvertakenIsRefused() {
+    @Test
+    void aCommitThatItsTransactionsEndHasOvertakenIsRefused() {
         CompletableFuture<Enlisted> late = new CompletableFuture<>();
         broker.transactions.enlisted = late;
         CompletableFuture<Errors> commit = trySend(GROUP, 1, 9);

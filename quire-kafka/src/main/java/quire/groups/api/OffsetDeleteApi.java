@@ -13,7 +13,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import quire.broker.Broker;
 import quire.groups.coordinator.Coordinator;
 import quire.kafka.Caller;
@@ -65,7 +64,8 @@ public record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
         int end = Math.min(topics.size(), first + TOPICS_PER_TURN);
         var piece = new OffsetDeleteRequestData().setGroupId(group);
         piece.topics().addAll(topics.subList(first, end));
-        CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(context.caller(), group, turn -> turn.deleteOffsets(context, piece));
+        CompletableFuture<OffsetDeleteResponseData> deleted =
+                coordinator.ask(context.caller(), group, turn -> turn.deleteOffsets(context, piece));
         if (end == topics.size()) {
             return deleted;
         }

@@ -1,13 +1,13 @@
 package quire.groups.api;
 
-import java.util.HashSet;
-import java.util.Map;
-import java.util.TreeMap;
 import static quire.groups.coordinator.EmbeddedGroupCoordinator.caller;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -173,11 +173,15 @@ public final class OffsetFetchApi {
 
     /** Asks twice: only when it is given topic ids can the library leave out offsets of a name's earlier topics. */
     private CompletableFuture<OffsetFetchResponseGroup> fetchAll(
-            GroupCoordinator library, RequestContext context, OffsetFetchRequestGroup group, boolean stable, Set<TopicPartition> unstable) {
-return library.fetchOffsets(caller(context), group, stable).thenCompose(stored -> {
-if (!unstable.isEmpty() && stored.errorCode() == Errors.NONE.code()) {
-addMissing(unstable, stored);
-}
+            GroupCoordinator library,
+            RequestContext context,
+            OffsetFetchRequestGroup group,
+            boolean stable,
+            Set<TopicPartition> unstable) {
+        return library.fetchOffsets(caller(context), group, stable).thenCompose(stored -> {
+            if (!unstable.isEmpty() && stored.errorCode() == Errors.NONE.code()) {
+                addMissing(unstable, stored);
+            }
             if (stored.topics().isEmpty()) {
                 return CompletableFuture.completedFuture(stored);
             }
@@ -196,21 +200,24 @@ addMissing(unstable, stored);
     }
 
     /** A partition whose first offset is pending must not seem to have none. */
-private static void addMissing(Set<TopicPartition> unstable, OffsetFetchResponseGroup stored) {
-Set<TopicPartition> missing = new HashSet<>(unstable);
-Map<String, OffsetFetchResponseTopics> topics = new TreeMap<>();
-for (OffsetFetchResponseTopics topic : stored.topics()) {
-topics.put(topic.name(), topic);
-topic.partitions().forEach(each -> missing.remove(new TopicPartition(topic.name(), each.partitionIndex())));
-}
-for (TopicPartition each : missing) {
-topics.computeIfAbsent(each.topic(), name -> new OffsetFetchResponseTopics().setName(name)).partitions()
- .add(new OffsetFetchResponsePartitions().setPartitionIndex(each.partition()).setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET));
-}
-stored.setTopics(List.copyOf(topics.values()));
-}
+    private static void addMissing(Set<TopicPartition> unstable, OffsetFetchResponseGroup stored) {
+        Set<TopicPartition> missing = new HashSet<>(unstable);
+        Map<String, OffsetFetchResponseTopics> topics = new TreeMap<>();
+        for (OffsetFetchResponseTopics topic : stored.topics()) {
+            topics.put(topic.name(), topic);
+            topic.partitions().forEach(each -> missing.remove(new TopicPartition(topic.name(), each.partitionIndex())));
+        }
+        for (TopicPartition each : missing) {
+            topics.computeIfAbsent(each.topic(), name -> new OffsetFetchResponseTopics().setName(name))
+                    .partitions()
+                    .add(new OffsetFetchResponsePartitions()
+                            .setPartitionIndex(each.partition())
+                            .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET));
+        }
+        stored.setTopics(List.copyOf(topics.values()));
+    }
 
-private CompletableFuture<OffsetFetchResponseGroup> fetchListed(
+    private CompletableFuture<OffsetFetchResponseGroup> fetchListed(
             GroupCoordinator library, RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
         List<OffsetFetchRequestTopics> known = new ArrayList<>();
         List<OffsetFetchResponseTopics> unknown = new ArrayList<>();

@@ -1,10 +1,6 @@
 package quire.groups.coordinator;
 
 import java.util.ArrayList;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
-
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,12 +8,15 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
@@ -183,28 +182,41 @@ public final class GroupTurn {
         library.writers().noteDeletionIn(groupId);
     }
 
-    public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(RequestContext context, OffsetDeleteRequestData request) {
-requireLoaded();
-beginDeletion(context);
-return library.runtime().scheduleWriteOperation("delete-offsets", shard.partition,
-  state -> withPendingToo(state.deleteOffsets(EmbeddedGroupCoordinator.caller(context), request)))
- .exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException("delete-offsets", "some offsets", failure,
-   (error, _) -> new OffsetDeleteResponseData().setErrorCode(error.code()), LOG));
-}
+    public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(
+            RequestContext context, OffsetDeleteRequestData request) {
+        requireLoaded();
+        beginDeletion(context);
+        return library.runtime()
+                .scheduleWriteOperation(
+                        "delete-offsets",
+                        shard.partition,
+                        state -> withPendingToo(state.deleteOffsets(EmbeddedGroupCoordinator.caller(context), request)))
+                .exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException(
+                        "delete-offsets",
+                        "some offsets",
+                        failure,
+                        (error, _) -> new OffsetDeleteResponseData().setErrorCode(error.code()),
+                        LOG));
+    }
 
-/** The library writes tombstones only for the offsets that it knows of. */
-private CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> withPendingToo(CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> deletion) {
-Set<TopicPartition> pending = unstableOffsets();
-List<CoordinatorRecord> tombstones = new ArrayList<>(deletion.records());
-for (var topic : deletion.response().topics()) {
-for (var partition : topic.partitions()) {
-if (partition.errorCode() == Errors.NONE.code() && pending.contains(new TopicPartition(topic.name(), partition.partitionIndex()))) {
-tombstones.add(GroupCoordinatorRecordHelpers.newOffsetCommitTombstoneRecord(groupId, topic.name(), partition.partitionIndex()));
-}}}
-return new CoordinatorResult<>(tombstones, deletion.response());
-}
+    /** The library writes tombstones only for the offsets that it knows of. */
+    private CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> withPendingToo(
+            CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> deletion) {
+        Set<TopicPartition> pending = unstableOffsets();
+        List<CoordinatorRecord> tombstones = new ArrayList<>(deletion.records());
+        for (var topic : deletion.response().topics()) {
+            for (var partition : topic.partitions()) {
+                if (partition.errorCode() == Errors.NONE.code()
+                        && pending.contains(new TopicPartition(topic.name(), partition.partitionIndex()))) {
+                    tombstones.add(GroupCoordinatorRecordHelpers.newOffsetCommitTombstoneRecord(
+                            groupId, topic.name(), partition.partitionIndex()));
+                }
+            }
+        }
+        return new CoordinatorResult<>(tombstones, deletion.response());
+    }
 
-/** A deferred group has no live members, and is deleted without being loaded. */
+    /** A deferred group has no live members, and is deleted without being loaded. */
     public CompletableFuture<Errors> delete(RequestContext context, Broker broker) {
         beginDeletion(context);
         isDeletingGroup = true;

@@ -96,16 +96,18 @@ final class HostedShard implements GroupWork {
     }
 
     /** Once every record has been replayed. A group that has only pending offsets exists too. */
-void finishReplay() {
-transactions.finishLoading();
-transactions.groupIds().forEach(groupId -> GroupCoordinatorServices.ensureGroup(Objects.requireNonNull(groups), groupId));
-}
+    void finishReplay() {
+        transactions.finishLoading();
+        transactions
+                .groupIds()
+                .forEach(groupId -> GroupCoordinatorServices.ensureGroup(Objects.requireNonNull(groups), groupId));
+    }
 
-/** Once the library has finished loading. */
+    /** Once the library has finished loading. */
     void activate() {
         log.index().groupIds(true).forEach(groupId -> measure(groupId, true));
         isOpen = true;
-        
+
         activated.complete(null);
         log.compactIfDue();
     }

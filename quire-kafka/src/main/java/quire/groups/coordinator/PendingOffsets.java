@@ -14,7 +14,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import quire.feature.transactions.protocol.Decision;
 import quire.feature.transactions.protocol.ProducerSession;
-import quire.model.metadata.Topic;
 
 /**
  * The offsets of a shard's open transactions. Kafka's library knows nothing of them until they commit, and then writes them as it
@@ -95,9 +94,7 @@ final class PendingOffsets {
     }
 
     Stream<PendingOffset> all() {
-        return byPartition.values().stream()
-                .flatMap(List::stream)
-                ;
+        return byPartition.values().stream().flatMap(List::stream);
     }
 
     /** Returns their tombstones, in the same order. */

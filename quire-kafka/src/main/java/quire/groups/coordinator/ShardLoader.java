@@ -106,7 +106,8 @@ final class ShardLoader {
                 .replay((key, value) -> replay(key, value, state))
                 .thenRunAsync(
                         () -> {
-                            shard.log.throwIfEnded(); shard.finishReplay();
+                            shard.log.throwIfEnded();
+                            shard.finishReplay();
                             markLoaded(state);
                             loaded.complete(null);
                             library.scheduler().runEvents();
@@ -119,8 +120,8 @@ final class ShardLoader {
     }
 
     private static void markLoaded(CoordinatorPlayback<CoordinatorRecord> state) {
-        
-state.updateLastWrittenOffset(ShardLog.LOADED_POSITION);
+
+        state.updateLastWrittenOffset(ShardLog.LOADED_POSITION);
         state.updateLastCommittedOffset(ShardLog.LOADED_POSITION);
     }
 

@@ -127,10 +127,10 @@ final class ShardTransactions {
     }
 
     Stream<String> groupIds() {
-return pending.all().map(offset -> offset.key().group()).distinct();
-}
+        return pending.all().map(offset -> offset.key().group()).distinct();
+    }
 
-boolean hasAnyIn(String groupId) {
+    boolean hasAnyIn(String groupId) {
         return pending.ofGroup(groupId).findAny().isPresent();
     }
 
@@ -159,7 +159,9 @@ boolean hasAnyIn(String groupId) {
     }
 
     void forgetTenant(String tenant) {
-        var _ = log.appendBesideLibrary(pending.remove(pending.all().filter(offset -> Topic.tenantOf(offset.key().group()).equals(tenant)).toList()));
+        var _ = log.appendBesideLibrary(pending.remove(pending.all()
+                .filter(offset -> Topic.tenantOf(offset.key().group()).equals(tenant))
+                .toList()));
     }
 
     List<PendingOffsets.Transaction> takeOverdue() {

@@ -1,19 +1,20 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.AdminCommand;
-import java.util.concurrent.CompletableFuture;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quire.feature.transactions.coordinator.TransactionDesk;
 import quire.feature.transactions.protocol.Ruling;
+import quire.feature.transactions.state.TransactionRow;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.TenantCommand;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.model.metadata.TenantCommand;
-import org.junit.jupiter.api.Test;
-import quire.feature.transactions.coordinator.TransactionDesk;
-import quire.feature.transactions.state.TransactionRow;
 import quire.simulator.TransactionalProducer;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
 import quire.simulator.TransactionalProducer.Protocol;
 
 class TransactionCoordinatorTest {
@@ -32,7 +33,8 @@ class TransactionCoordinatorTest {
 
         succeed(till.end(true));
 
-        cluster.runFor(ofSeconds(2)); assertThat(row().isIdle()).isTrue();
+        cluster.runFor(ofSeconds(2));
+        assertThat(row().isIdle()).isTrue();
         assertThat(orders.consumeCommitted()).containsExactly("ordered");
     }
 
@@ -91,7 +93,8 @@ class TransactionCoordinatorTest {
         succeed(successor.write(orders, "ordered"));
         succeed(successor.end(true));
 
-        cluster.runFor(ofSeconds(2)); assertThat(row().isIdle()).isTrue();
+        cluster.runFor(ofSeconds(2));
+        assertThat(row().isIdle()).isTrue();
         assertThat(row().grant().producerId()).isNotEqualTo(producerId);
         assertThat(orders.consumeCommitted()).contains("ordered").doesNotContain("lost", "refused");
     }

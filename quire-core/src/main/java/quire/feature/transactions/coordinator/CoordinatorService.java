@@ -1,14 +1,14 @@
 package quire.feature.transactions.coordinator;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,9 +45,9 @@ public final class CoordinatorService implements TransactionDesk {
     private final Set<EndOffsets> ending = new HashSet<>();
 
     /** By tenant. They are made at a tick, so that one who asks without pause can't hold the engine. */
-private final Map<Optional<String>, CompletableFuture<Optional<List<Answer>>>> listings = new ConcurrentHashMap<>();
+    private final Map<Optional<String>, CompletableFuture<Optional<List<Answer>>>> listings = new ConcurrentHashMap<>();
 
-private volatile @Nullable OffsetHost host;
+    private volatile @Nullable OffsetHost host;
 
     public CoordinatorService(NodeContext node) {
         this.node = node;
@@ -123,15 +123,19 @@ private volatile @Nullable OffsetHost host;
 
     @Override
     public CompletableFuture<Optional<List<Answer>>> list(@Nullable String tenant) {
-        return node.barrier().sync().thenCompose(isCurrent -> isCurrent ? listings.computeIfAbsent(Optional.ofNullable(tenant), _ -> new CompletableFuture<>()) : CompletableFuture.completedFuture(Optional.empty()));
-}
+        return node.barrier()
+                .sync()
+                .thenCompose(isCurrent -> isCurrent
+                        ? listings.computeIfAbsent(Optional.ofNullable(tenant), _ -> new CompletableFuture<>())
+                        : CompletableFuture.completedFuture(Optional.empty()));
+    }
 
-@Override
-public void tick() {
-for (Optional<String> tenant : List.copyOf(listings.keySet())) {
-var _ = listNow(tenant.orElse(null)).thenAccept(Objects.requireNonNull(listings.remove(tenant))::complete);
-}
-}
+    @Override
+    public void tick() {
+        for (Optional<String> tenant : List.copyOf(listings.keySet())) {
+            var _ = listNow(tenant.orElse(null)).thenAccept(Objects.requireNonNull(listings.remove(tenant))::complete);
+        }
+    }
 
     /** A journal that has no leader would be missing from every node's list, so then there is none. */
     private CompletableFuture<Optional<List<Answer>>> listNow(@Nullable String tenant) {

@@ -1,11 +1,9 @@
 package quire.feature.transactions.state;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLists;
-
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.transactions.protocol.Decision;
 import quire.feature.transactions.protocol.ProducerSession;
@@ -52,16 +50,18 @@ public sealed interface CoordinatorEntry extends FeaturePayload {
         }
 
         /** It runs on every replica for each widening, so it copies a wide transaction's list without boxing or sorting that. */
-private List<Long> addedTo(List<Long> enlisted) {
-var all = new LongArrayList(enlisted);
-partitionIds.stream().mapToLong(Long::longValue).sorted().forEachOrdered(id -> {
-int place = Arrays.binarySearch(all.elements(), 0, all.size(), id);
-if (place < 0) { all.add(-place - 1, id); }
-});
-return LongLists.unmodifiable(all);
-}
+        private List<Long> addedTo(List<Long> enlisted) {
+            var all = new LongArrayList(enlisted);
+            partitionIds.stream().mapToLong(Long::longValue).sorted().forEachOrdered(id -> {
+                int place = Arrays.binarySearch(all.elements(), 0, all.size(), id);
+                if (place < 0) {
+                    all.add(-place - 1, id);
+                }
+            });
+            return LongLists.unmodifiable(all);
+        }
 
-@Override
+        @Override
         public int fieldBytes() {
             return 32 + transactionalId().length() + Long.BYTES * partitionIds.size();
         }

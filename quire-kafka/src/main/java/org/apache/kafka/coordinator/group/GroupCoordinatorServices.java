@@ -35,13 +35,13 @@ public final class GroupCoordinatorServices {
     }
 
     /** Gives the library a group without members, as a first commit does, unless it has one of that name. */
-public static void ensureGroup(GroupMetadataManager groups, String groupId) {
-if (groups.maybeGroup(groupId, Long.MAX_VALUE) == null) {
-groups.getOrMaybeCreateClassicGroup(groupId, true);
-}
-}
+    public static void ensureGroup(GroupMetadataManager groups, String groupId) {
+        if (groups.maybeGroup(groupId, Long.MAX_VALUE) == null) {
+            groups.getOrMaybeCreateClassicGroup(groupId, true);
+        }
+    }
 
-private static Object fieldOf(GroupCoordinatorShard shard, String name) {
+    private static Object fieldOf(GroupCoordinatorShard shard, String name) {
         try {
             Field field = GroupCoordinatorShard.class.getDeclaredField(name);
             field.setAccessible(true);
