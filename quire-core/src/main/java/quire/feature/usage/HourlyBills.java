@@ -1,6 +1,7 @@
 package quire.feature.usage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +41,7 @@ public final class HourlyBills {
 
         void add(int hour, LedgerHour.Row row) {
             int index = (hour == LedgerHour.UNKNOWN ? presentHour : hour) - firstHour;
+            latestHour = Math.max(latestHour, hour);
             if (index >= hours) {
                 storedAtEnd -= row.storedGrowth();
             } else if (index >= 0) {
@@ -56,7 +59,13 @@ public final class HourlyBills {
                 stored[index] = level;
                 level -= bill.storedBytes[index];
             }
-            return new Bill(bill.tenant, bill.bytesIn, bill.bytesOut, bill.requests, stored);
+            UnaryOperator<long[]> begun = all -> Arrays.copyOf(all, Math.clamp(latestHour + 1L - firstHour, 0, hours));
+            return new Bill(
+                    bill.tenant,
+                    begun.apply(bill.bytesIn),
+                    begun.apply(bill.bytesOut),
+                    begun.apply(bill.requests),
+                    begun.apply(stored));
         }
     }
 
@@ -69,6 +78,9 @@ public final class HourlyBills {
     private final Map<Integer, Long> firstKeptSerials = new HashMap<>();
     private final Map<Source, Long> lastArchivedSerials = new HashMap<>();
     private final SortedMap<String, Draft> drafts = new TreeMap<>();
+
+    /** It is after the present one if the clocks have been put back. */
+    private int latestHour;
 
     /**
      * @param ledgers has every journal, and was taken before the archive is read. Of a journal that it has twice, one counts.
@@ -88,7 +100,8 @@ public final class HourlyBills {
                 .filter(hour -> hour != LedgerHour.UNKNOWN)
                 .max()
                 .orElse(ownHour);
-        this.hours = Math.max(0, Math.min(endHour, presentHour + 1) - firstHour);
+        this.latestHour = presentHour;
+        this.hours = endHour - firstHour;
         this.billName = billName;
         for (LedgerExtract ledger : ledgers.ledgers()) {
             if (firstKeptSerials.putIfAbsent(ledger.journal(), ledger.firstSerial()) == null
@@ -145,7 +158,7 @@ public final class HourlyBills {
     public List<Bill> bills() {
         return drafts.values().stream()
                 .map(Draft::finish)
-                .filter(bill -> !IntStream.range(0, hours).allMatch(bill::isEmptyAt))
+                .filter(bill -> !IntStream.range(0, bill.bytesIn.length).allMatch(bill::isEmptyAt))
                 .toList();
     }
 }

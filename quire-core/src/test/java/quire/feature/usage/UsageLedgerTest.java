@@ -187,6 +187,17 @@ class UsageLedgerTest {
     }
 
     @Test
+    void usageThatWasBilledBeforeTheClocksWentBackIsStillShown() {
+        apply(new BillPiece(1, ACME));
+        for (int hour : List.of(1, 3, 1)) {
+            apply(new UsageEntry.StartHour(hour));
+            write(1, 10);
+        }
+
+        assertThat(hours(1, 9, List.of()).getFirst().bytesIn()).containsExactly(20, 0, 10);
+    }
+
+    @Test
     void anIdleTenantCostsNothingForAYearAndIsStillBilledForWhatItStores() {
         apply(new BillPiece(1, ACME));
         write(1, 100);
