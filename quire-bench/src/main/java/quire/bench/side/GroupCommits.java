@@ -1,5 +1,9 @@
 package quire.bench.side;
 
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.internals.Topic;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Arrays;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +30,9 @@ import quire.bench.wire.RequestSender;
  * group reads its offsets back: they must be what it was last told had been saved. The wait covers both steps.
  *
  * <p>The groups have no members, like consumers that assign their own partitions, so nothing rebalances.
+ *
+ * <p>A wait includes the backlog that an outage leaves. {@code longestShardGapMs} doesn't: it is the longest that a partition of the
+ * offsets topic confirmed no commit, which tells something only if each has many groups.
  */
 final class GroupCommits extends SideLoad {
     private static final int FEWEST_CLIENTS = 32;
@@ -35,6 +42,7 @@ final class GroupCommits extends SideLoad {
 
     private final List<Group> groups;
     private final long intervalNanos;
+    private final AtomicLongArray lastCommitNanos;
 
     GroupCommits(SideLoads shared, int count, Duration interval) {
         super(shared);
@@ -47,6 +55,10 @@ final class GroupCommits extends SideLoad {
                 .toList();
         // The first request makes a new cluster create its offsets topic, which is no part of a commit's wait.
         groups.getFirst().readBack();
+        var offsetsTopic = shared.cluster.metadata(List.of(Topic.GROUP_METADATA_TOPIC_NAME)).topics().iterator().next();
+        long[] byShard = new long[Math.max(1, offsetsTopic.partitions().size())];
+        Arrays.fill(byShard, System.nanoTime());
+        lastCommitNanos = new AtomicLongArray(byShard);
     }
 
     @Override
@@ -118,6 +130,8 @@ final class GroupCommits extends SideLoad {
                     .filter(response -> response.topics().getFirst().partitions().stream()
                             .allMatch(answer -> ErrorCodes.succeeded(answer.errorCode(), "commit for " + id))));
             committed++;
+            int shard = Utils.abs(id.hashCode()) % lastCommitNanos.length();
+            noteMillisSince("longestShardGapMs", lastCommitNanos.getAndSet(shard, System.nanoTime()));
         }
 
         private <T> T retry(Function<InetSocketAddress, Optional<T>> attempt) {

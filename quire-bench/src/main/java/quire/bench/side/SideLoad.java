@@ -85,6 +85,13 @@ abstract class SideLoad {
         counts.merge(what, amount, Long::sum);
     }
 
+    /** Keeps, among the counts, the longest of such times that began after the warm-up. */
+    final synchronized void noteMillisSince(String what, long startNanos) {
+        if (startNanos - measureFromNanos >= 0) {
+            counts.merge(what, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), Math::max);
+        }
+    }
+
     final synchronized void violation(String what) {
         violations++;
         count(what, 1);
