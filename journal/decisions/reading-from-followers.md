@@ -1,7 +1,7 @@
 # Reading from followers
 <!-- index: Clients, groups and tenants | A follower catches up to a point that its leader has confirmed before it looks, and refers consumers back instead of refusing -->
 
-With three zones, two thirds of what consumers read crossed a zone: `benchmarks/racks/run --cases leaders` gives 66.7%.
+With three zones, two thirds of what consumers read crossed a zone: `benchmarks/racks/run --cases leaders` gives 62 to 67%. Now none do, for 2 ms more at the median and 40% more of the nodes' CPU at 60,000 messages a second.
 
 ## How current a follower must be
 
@@ -19,7 +19,7 @@ telling it of commits at once. With no readers, nothing is sent.
 ## When a follower can't serve
 
 The design was to answer `NOT_LEADER_OR_FOLLOWER`. But librdkafka leaves a follower only if the leader has changed, or after five minutes, and a
-partition that cools often keeps its leader. So the follower refers the consumer to the leader, with no error.
+partition that cools often keeps its leader. So the follower refers the consumer to the leader, with no error. Without that, librdkafka read nothing for the 90 s that `FollowerReadsTest` waits.
 
 The leader would then refer it straight back. So it remembers its referrals for each connection, and serves a consumer that returns early for 30 s.
 

@@ -1,16 +1,15 @@
 package quire.bench.side;
 
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.internals.Topic;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.Arrays;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import quire.bench.wire.Cluster;
 import quire.bench.wire.ErrorCodes;
@@ -55,7 +55,11 @@ final class GroupCommits extends SideLoad {
                 .toList();
         // The first request makes a new cluster create its offsets topic, which is no part of a commit's wait.
         groups.getFirst().readBack();
-        var offsetsTopic = shared.cluster.metadata(List.of(Topic.GROUP_METADATA_TOPIC_NAME)).topics().iterator().next();
+        var offsetsTopic = shared.cluster
+                .metadata(List.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                .topics()
+                .iterator()
+                .next();
         long[] byShard = new long[Math.max(1, offsetsTopic.partitions().size())];
         Arrays.fill(byShard, System.nanoTime());
         lastCommitNanos = new AtomicLongArray(byShard);
