@@ -11,6 +11,7 @@ theirs at the same moment, since they fill up, start and reach the hour together
 | A full table of producers was gone through again for each 2,000 partitions' rows that it had to lose | At 1.6 million in 4 GiB, the engine answered after 835 ms, and 70% of its busiest seconds were there | The choice is kept until it is used up, and a `PassBudget` spaces the passes |
 | Each new leader went through its producers, to look for sealed pieces with too many | About 170 ms for ten journals at 1.6 million | Replicas note that as they apply each seal |
 | The end of a billing hour, and a new default for retention | Read | A `PassBudget` each |
+| Ledgers found a payer in a tree | A third of the engine's busiest seconds, with 160,000 tenants | A hash table |
 | Fetch sessions had room for 1.3 million partitions at most, and 0.9 million in 4 GiB | The generator once needed 392 s to find four million leaders in 4 GiB. Each node led 1.3 million, so sessions must have been refused, and fetches repeated whole. I didn't repeat that run | The room follows the heap, and the node warns. Five million took 12 s in 12 GiB |
 
 ## Whole checkpoints

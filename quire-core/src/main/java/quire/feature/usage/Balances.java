@@ -3,10 +3,10 @@ package quire.feature.usage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +59,9 @@ final class Balances {
         final Payer payer;
         private Counts ever = new Counts();
         private @Nullable Counts inOpenHour;
+        /** An earlier payer of the same name. */
+        private @Nullable Total namesake;
+
         private boolean isChanged;
 
         private Total(int number, Payer payer) {
@@ -118,7 +121,9 @@ final class Balances {
     }
 
     private final List<Total> byNumber = new ArrayList<>();
-    private final NavigableMap<Payer, Total> byPayer = new TreeMap<>();
+    /** The latest of each name. Every charge is looked up, and a tree would miss the cache at each level. */
+    private final Map<String, Total> byName = new HashMap<>();
+
     private final BitSet active = new BitSet();
     private final BitSet changed = new BitSet();
     private final List<LedgerHour> closed = new ArrayList<>();
@@ -127,11 +132,16 @@ final class Balances {
     private long firstUnwrittenSerial;
 
     Total of(Payer payer) {
-        return byPayer.computeIfAbsent(payer, _ -> {
-            byNumber.add(new Total(byNumber.size(), payer));
-            byNumber.getLast().noteChange();
-            return byNumber.getLast();
-        });
+        for (Total known = byName.get(payer.tenant()); known != null; known = known.namesake) {
+            if (known.payer.tenantId() == payer.tenantId()) {
+                return known;
+            }
+        }
+        var added = new Total(byNumber.size(), payer);
+        byNumber.add(added);
+        added.namesake = byName.put(payer.tenant(), added);
+        added.noteChange();
+        return added;
     }
 
     Total numbered(int number) {
@@ -197,8 +207,8 @@ final class Balances {
     /** The open hour comes last. */
     LedgerExtract extract(int journal, Predicate<String> isTenantWanted) {
         Collection<Total> wanted = isTenantWanted instanceof OneTenant(String name)
-                ? byPayer.subMap(new Payer(name, Long.MIN_VALUE), true, new Payer(name, Long.MAX_VALUE), true)
-                        .values()
+                ? Stream.iterate(byName.get(name), Objects::nonNull, total -> total.namesake)
+                        .toList()
                 : byNumber.stream()
                         .filter(total -> isTenantWanted.test(total.payer.tenant()))
                         .toList();
