@@ -33,6 +33,7 @@ import quire.feature.producers.ActiveProducer;
 import quire.feature.producers.ActiveProducers;
 import quire.feature.queues.QueueDesk;
 import quire.feature.transactions.coordinator.TransactionDesk;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.RequestCancellation;
@@ -160,7 +161,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     public Topic createTopic(String name, int partitions) {
-        administer(List.of(new AdminCommand.CreateTopic(name, partitions, Map.of(), 7)), 0)
+        administer(List.of(new AdminCommand.CreateTopic(name, partitions, Map.of(), TopicIds.newSalt())), 0)
                 .join();
         return Objects.requireNonNull(cluster.catalog().topic(name));
     }
