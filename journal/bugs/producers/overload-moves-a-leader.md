@@ -27,4 +27,7 @@ Every path by which a running leader can change:
 | A partition heats, cools or gets a new home | A pinned one keeps its node |
 | A disk that is full or short of space, an entry that can't be applied, a stop, an operator's order | Faults, or asked for |
 
-**Cost.** A leader whose flushes take up to 1.5 s now slows its journals for the four seconds that `slow_writes` needs, and its pinned hot ones for as long as that lasts.
+**Cost.** A leader whose flushes take up to 1.5 s now slows its journals for the four seconds that a verdict needs.
+
+**A mistake.** At first such a leader was only `slow_writes`, and so kept its pinned hot journals. In a random schedule, flushes of 830 ms then stalled a partition that was moving in for over 10 s.
+Flushes that stay far longer than every other node's now count as `stalled_disk` too (`NodeHealthTest.aVerySlowDisk…`).

@@ -69,7 +69,9 @@ final class NodeChart {
         // Slowness that came with a tenant's load would follow that load to the next node. Balancing sees to it.
         cameWithLoad = borneRate >= 0 && rate > Math.max(LEAST_BULK, ABOUT * borneRate);
         for (NodeCondition each : NodeCondition.values()) {
-            double sign = cameWithLoad && each.isSlow() ? NO_NEWS : signs.getOrDefault(each, NO_NEWS);
+            double sign = cameWithLoad && (each.isSlow() || each == NodeCondition.STALLED_DISK)
+                    ? NO_NEWS
+                    : signs.getOrDefault(each, NO_NEWS);
             evidence.put(each, Math.clamp(evidence.getOrDefault(each, 0.0) + sign, 0, ILL_SECONDS));
         }
         if (signs.values().stream().allMatch(sign -> sign <= 0)) {

@@ -146,6 +146,8 @@ final class Readings {
                 flushAges.getOrDefault(id, 0L), quantile(othersFlushes(id, topology), 1), FLUSH_AGE_MARGIN_MICROS);
         if (stuckFlush > 0) {
             signs.merge(SLOW_WRITES, stuckFlush, Math::max);
+            // Its followers store the same bytes far sooner, so its own writers are not the cause.
+            signs.put(NodeCondition.STALLED_DISK, stuckFlush);
         }
         signs.put(
                 SLOW_READS,

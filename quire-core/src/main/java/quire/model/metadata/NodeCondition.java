@@ -16,7 +16,7 @@ public enum NodeCondition implements Coded {
     NO_FRONT_DOOR(6, "isn't reached by the front door"),
     STUCK_THREAD(7, "has a stuck thread"),
     BROKEN_LINKS(8, "can't exchange data with other nodes"),
-    STALLED_DISK(9, "has a disk that doesn't finish its flush");
+    STALLED_DISK(9, "has a disk whose flushes stall");
 
     private final int code;
     private final String phrase;
@@ -49,7 +49,7 @@ public enum NodeCondition implements Coded {
         return isSlowReplica() || isStalled();
     }
 
-    /** Whether the node gets no write done at all. */
+    /** Whether the node gets hardly a write done. */
     public boolean isStalled() {
         return this == BROKEN_LINKS || this == STALLED_DISK;
     }

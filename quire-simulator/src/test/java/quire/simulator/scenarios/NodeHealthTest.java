@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Message;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.simulator.SimulatedCluster;
@@ -150,6 +151,24 @@ class NodeHealthTest {
         cluster.runFor(ofSeconds(3));
 
         assertThat(hung).allMatch(node -> node.condition() == NodeCondition.STALLED_DISK && node.journalsLed() == 0);
+    }
+
+    @Test
+    void aVerySlowDiskLosesEvenAHotJournalThatHasFragileWriters() {
+        SimulatedPartition pinned = partitions.getFirst();
+        pinned.fill(1);
+        pinned.moveTo(cluster.topology().journals().stream()
+                .filter(row -> row.kind() == JournalKind.HOT && row.leader() == last.id())
+                .findFirst()
+                .orElseThrow()
+                .id());
+        Skew.quiet(cluster, partitions);
+
+        last.slowDisk(ofMillis(830));
+        cluster.runFor(ofSeconds(6));
+
+        assertThat(pinned.row().kind()).isEqualTo(JournalKind.HOT);
+        assertThat(pinned.leader()).isNotEqualTo(last);
     }
 
     @Test
