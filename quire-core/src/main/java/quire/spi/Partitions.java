@@ -33,7 +33,7 @@ public interface Partitions {
 
     /**
      * The aborted transactions among some batches that have just been read, all before the stable offset. It is nearly always done at
-     * once. It fails if they have been deleted or compacted since, or if markers must be read and can't be soon.
+     * once. It fails if they have been deleted or compacted since, or if markers must be read and can't be.
      *
      * @param from where the read began
      */

@@ -3,6 +3,7 @@ package quire.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 
 /** A {@code read_committed} consumer of one partition, together with the front end's part in its fetches. */
@@ -60,7 +61,7 @@ final class CommittedReader {
                             .map(BatchBytes::new)
                             .filter(batch -> batch.baseOffset() < stable)
                             .toList();
-                    var search = leader.led().findAborts(partition.topic(), leader.route(), batches, from);
+                    var search = leader.led().findAborts(partition.topic(), leader.route(), batches, from, Aborts.Patience.BRIEF);
                     partition.cluster.world.reachIf(!search.isDone(), Situation.ABORTS_FOUND_BY_THEIR_MARKERS);
                     return search.thenAccept(
                             aborts -> batches.forEach(batch -> take(leader.node(), batch, !aborts.cover(batch))));

@@ -46,7 +46,7 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
 
     @Override
     public CompletableFuture<Aborts> findAborts(Topic topic, Route route, List<BatchBytes> batches, long from) {
-        return ask(route, journal -> journal.findAborts(topic, route, batches, from));
+        return ask(route, journal -> journal.findAborts(topic, route, batches, from, Aborts.Patience.UNLIMITED));
     }
 
     private <T> CompletableFuture<T> ask(Route route, Function<LedJournal, CompletableFuture<T>> question) {

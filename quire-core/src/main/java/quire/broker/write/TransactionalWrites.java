@@ -61,8 +61,16 @@ final class TransactionalWrites {
                                 : result));
     }
 
+    /** For any new batch. As in Kafka, a producer can't write outside a transaction that it has open in the partition. */
+    boolean conflictsWithOpenTransaction(ProducedBatch write) {
+        long producerId = write.batch().producerId();
+        return write.batch().isTransactional()
+                ? reusesSequence(write)
+                : producerId >= 0 && gate.hasOpen(write.pieceId(), producerId);
+    }
+
     /** A client that reuses sequences thinks that the earlier batch wasn't stored, so it must not commit both. */
-    boolean reusesSequence(ProducedBatch write) {
+    private boolean reusesSequence(ProducedBatch write) {
         return openFor(write) instanceof OpenTransaction open
                 && sequencer.goesBackSince(open.firstOffset(), write.pieceId(), write.batch());
     }

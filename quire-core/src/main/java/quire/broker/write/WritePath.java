@@ -209,7 +209,7 @@ public final class WritePath {
             write.refuse(Outcome.UNEXPECTED_OFFSET, telemetry);
             return;
         }
-        if (write.batch().isTransactional() && transactional.reusesSequence(write)) {
+        if (transactional.conflictsWithOpenTransaction(write)) {
             write.refuse(Outcome.INVALID_TRANSACTION_STATE, telemetry);
             return;
         }

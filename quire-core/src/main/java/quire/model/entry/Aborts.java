@@ -11,6 +11,14 @@ import java.util.TreeSet;
 public final class Aborts {
     public static final Aborts NONE = new Aborts(List.of());
 
+    /** How long a reader waits if markers must be read to find them. */
+    public enum Patience {
+        /** About a second, since a reply's other partitions wait too. The next search of that range goes on from there. */
+        BRIEF,
+        /** Until they are found, or a read fails. */
+        UNLIMITED
+    }
+
     private final NavigableSet<Abort> all =
             new TreeSet<>(Comparator.comparingLong(Abort::producerId).thenComparingLong(Abort::markerOffset));
 

@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.transactions.coordinator.TransactionDesk;
+import quire.feature.transactions.protocol.ProducerSession;
+import quire.feature.transactions.protocol.Ruling;
 import quire.feature.transactions.protocol.TransactionMessage;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
@@ -27,6 +31,8 @@ import quire.simulator.TransactionalProducer;
 import quire.simulator.TransactionalProducer.Protocol;
 
 class TransactionTest {
+    private static final int LARGE_MESSAGES = 60;
+
     /** So few producers that a partition lists only four aborts. */
     private final SimulatedCluster cluster =
             SimulatedCluster.withNodes(3).maxProducers(100).start();
@@ -227,6 +233,110 @@ class TransactionTest {
     }
 
     @Test
+    void aSuspendedTenantsTransactionsStillGetTheirMarkers() {
+        endOneAndAbandonAnotherAfter(Outcome.SUSPENDED, () -> assertThat(
+                        cluster.administer(new TenantCommand.SetSuspended("shop", true)).isOk())
+                .isTrue());
+    }
+
+    @Test
+    void markersAreWrittenThoughEveryDiskIsFull() {
+        endOneAndAbandonAnotherAfter(Outcome.DISK_FULL, () -> cluster.nodes().forEach(node -> node.fillDisk(1000)));
+    }
+
+    private void endOneAndAbandonAnotherAfter(Outcome refusal, Runnable cause) {
+        assertThat(cluster.administer(new TenantCommand.SetQuotas("shop", Map.of(Quota.PARTITIONS, 9L))).isOk()).isTrue();
+        TransactionalProducer till = start("till", Protocol.KIP_890);
+        succeed(start("kiosk", Protocol.OLDER).write(orders, "abandoned"));
+        succeed(till.write(orders, "ordered"));
+        cause.run();
+        cluster.runUntil(() -> payments.produce("more").awaitOutcome() == refusal, ofSeconds(5));
+
+        succeed(till.end(true));
+        cluster.runFor(ofSeconds(31));
+
+        assertThat(orders.consumeCommitted()).containsExactly("ordered");
+        assertThat(orders.produce("more").awaitOutcome()).isEqualTo(refusal);
+    }
+
+    @Test
+    void aProducerMayWriteOutsideATransactionOnlyWhileItHasNoneOpenInThePartition() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        succeed(till.write(orders, "cancelled"));
+        Attempt.Content inside = till.batch("stray", 1);
+        var outside = new Attempt.Content("stray", 1, inside.producerId(), 1, inside.producerEpoch());
+
+        assertThat(orders.produce(outside).awaitOutcome()).isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
+
+        endAndAwaitMarkers(till, false);
+        orders.produce(outside).awaitAcknowledged();
+        assertThat(orders.consumeCommitted()).containsExactly("stray");
+    }
+
+    @Test
+    void aLateCopyOfACommitLeavesTheNextTransactionOpen() {
+        deliverACommitAgainDuringTheNextTransaction(Protocol.KIP_890);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the older protocol's transactions share an epoch", withExceptions = AssertionError.class)
+    void aLateCopyOfAnOlderClientsCommitLeavesItsNextTransactionOpen() {
+        deliverACommitAgainDuringTheNextTransaction(Protocol.OLDER);
+    }
+
+    private void deliverACommitAgainDuringTheNextTransaction(Protocol protocol) {
+        TransactionalProducer till = start("till", protocol);
+        Attempt.Content first = till.batch("first", 0);
+        var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
+        succeed(till.write(orders, "first"));
+        succeed(till.end(true));
+        succeed(till.write(orders, "half of the second"));
+
+        TransactionDesk desk = till.coordinator().broker().service(TransactionDesk.class);
+        assertThat(cluster.await(desk.end(sender, true, protocol == Protocol.KIP_890)).ruling())
+                .isNotEqualTo(Ruling.GRANTED);
+
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.consumeCommitted()).containsExactly("first");
+    }
+
+    @Test
+    void aConsumerGetsPastAbortsWhoseMarkersTakeSecondsToFind() {
+        abortLongTransactionsOnSlowDisks(orders);
+
+        assertThat(orders.consumeCommitted()).hasSize(LARGE_MESSAGES).allMatch(text -> text.startsWith("coffee="));
+    }
+
+    @Test
+    void compactionGetsPastAbortsWhoseMarkersTakeSecondsToFind() {
+        SimulatedPartition prices = createCompacted();
+        abortLongTransactionsOnSlowDisks(prices);
+
+        cluster.runFor(ofSeconds(200));
+
+        assertThat(prices.consumeCommitted().size()).isOne();
+    }
+
+    private void abortLongTransactionsOnSlowDisks(SimulatedPartition partition) {
+        List<TransactionalProducer> tills = IntStream.range(0, 6)
+                .mapToObj(i -> start("till" + i, Protocol.KIP_890))
+                .toList();
+        tills.forEach(till -> succeed(till.write(partition, "tea=1")));
+        for (int i = 0; i < LARGE_MESSAGES; i++) {
+            partition.produce("coffee=" + "9".repeat(300_000)).awaitAcknowledged();
+        }
+        cluster.nodes().forEach(node -> node.slowDisk(ofMillis(100)));
+        tills.forEach(till -> succeed(till.end(false)));
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private SimulatedPartition createCompacted() {
+        return cluster.createTopic(
+                        "shop.prices", 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"))
+                .getFirst();
+    }
+
+    @Test
     void whatADeletionLeavesOfATransactionStaysHiddenUntilItIsAborted() {
         TransactionalProducer till = start("till", Protocol.KIP_890);
         succeed(till.write(orders, "deleted"));
@@ -264,9 +374,7 @@ class TransactionTest {
 
     @Test
     void compactionLetsNoOpenOrAbortedValueReplaceACommittedOne() {
-        SimulatedPartition prices = cluster.createTopic(
-                        "shop.prices", 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"))
-                .getFirst();
+        SimulatedPartition prices = createCompacted();
         TransactionalProducer till = start("till", Protocol.KIP_890);
         succeed(till.write(prices, "tea=1"));
         succeed(till.write(prices, "tea=2"));

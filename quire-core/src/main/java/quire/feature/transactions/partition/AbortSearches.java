@@ -21,9 +21,7 @@ import quire.spi.PieceView;
 final class AbortSearches {
     private static final int READ_BYTES = 512 << 10;
 
-    /** A search that takes longer fails, since a fetch's other partitions wait for it. The next try goes on with its scan. */
-    private static final int PATIENCE_TICKS = Ticks.PER_SECOND;
-
+    private static final int BRIEF_TICKS = Ticks.PER_SECOND;
     private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
     private static final int MAX_IDLE_SCANS = 1024;
 
@@ -39,7 +37,7 @@ final class AbortSearches {
 
     private final Executor engine;
 
-    /** Each with the tick at which it ends. Their callers bound them. */
+    /** The brief ones, each with the tick at which it ends. Their callers bound them. */
     private final SequencedMap<CompletableFuture<Aborts>, Long> running = new LinkedHashMap<>();
 
     /** Each with the tick at which it is thrown away. */
@@ -52,7 +50,7 @@ final class AbortSearches {
     }
 
     /** Any thread may call it. */
-    CompletableFuture<Aborts> find(JournalView state, OffsetRange range, JournalTransactions.ScanReader reader) {
+    CompletableFuture<Aborts> find(JournalView state, OffsetRange range, Aborts.Patience patience, JournalTransactions.ScanReader reader) {
         // In this order: if the batches are still there afterwards, no trim or cleaning had taken their aborts from the
         // index.
         AbortIndex index =
@@ -65,7 +63,7 @@ final class AbortSearches {
             return CompletableFuture.completedFuture(listed.isEmpty() ? Aborts.NONE : new Aborts(listed));
         }
         var search = new Search(state, range, reader, index, new CompletableFuture<>());
-        engine.execute(() -> start(search));
+        engine.execute(() -> start(search, patience));
         return search.result;
     }
 
@@ -74,13 +72,15 @@ final class AbortSearches {
                 && piece.firstUncleanedOffset() <= range.from();
     }
 
-    private void start(Search search) {
+    private void start(Search search, Aborts.Patience patience) {
         AbortScan scan = idle.keySet().stream()
                 .filter(each -> each.canAnswer(search.range))
                 .max(Comparator.comparingLong(AbortScan::position))
                 .orElseGet(() -> new AbortScan(search.range.partitionId(), search.range.from()));
         idle.remove(scan);
-        running.put(search.result, tick + PATIENCE_TICKS);
+if (patience == Aborts.Patience.BRIEF) {
+running.put(search.result, tick + BRIEF_TICKS);
+}
         advance(search, scan);
     }
 

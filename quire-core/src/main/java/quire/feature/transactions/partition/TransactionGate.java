@@ -80,6 +80,10 @@ public final class TransactionGate {
                 : null;
     }
 
+    public boolean hasOpen(long pieceId, long producerId) {
+        return writer.openIn(pieceId, producerId) != null;
+    }
+
     /** Whether the producer has earlier batches here, which its next must not overtake. */
     public boolean isHolding(Applicant applicant, Route route) {
         return !held.isEmpty() && held.containsKey(new Lane(applicant, route));

@@ -72,7 +72,7 @@ final class TransactionWriter {
 
     @Nullable
     OpenTransaction openIn(long pieceId, long producerId) {
-        return latest.get(new Key(pieceId, producerId)) instanceof Appended appended
+        return !latest.isEmpty() && latest.get(new Key(pieceId, producerId)) instanceof Appended appended
                 ? appended.open()
                 : committed.row(pieceId).openOf(producerId);
     }

@@ -33,7 +33,7 @@ final class TransactionalRecords {
 
     /** Once the records are all in hand. */
     CompletableFuture<Aborts> findAborts(Location.Here source, long to) {
-        search = source.journal().findAborts(source.topic(), source.route(), from, to);
+        search = source.journal().findAborts(source.topic(), source.route(), from, to, Aborts.Patience.BRIEF);
         return search;
     }
 

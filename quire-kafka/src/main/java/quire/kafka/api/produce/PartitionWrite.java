@@ -184,7 +184,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
             answer.setErrorMessage("An operator has suspended the tenant.");
         } else if (result.outcome() == Outcome.INVALID_TRANSACTION_STATE) {
             answer.setErrorMessage(
-                    "The partition isn't in an open transaction, or the batch reuses a sequence number.");
+                    "The batch isn't part of its producer's open transaction in the partition, or reuses a sequence number.");
         } else if (result.outcome() == Outcome.TRANSACTION_TOO_LARGE) {
             answer.setErrorMessage("The transaction has all the partitions that it may have.");
         } else if (result.outcome() == Outcome.TOO_MANY_TRANSACTIONS) {

@@ -80,7 +80,7 @@ final class LoanRecords {
             to = batch.endOffset();
         }
         return from < to
-                ? here.journal().findAborts(here.topic(), here.route(), from, to)
+                ? here.journal().findAborts(here.topic(), here.route(), from, to, Aborts.Patience.BRIEF)
                 : CompletableFuture.completedFuture(Aborts.NONE);
     }
 
