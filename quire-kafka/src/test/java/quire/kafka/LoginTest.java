@@ -8,6 +8,7 @@ import static quire.kafka.SecureServer.logIn;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,11 +72,11 @@ class LoginTest {
     @Test
     void madeUpSaltsLookLikeOursOrNowAndThenLikeThoseOfKafkasClient() {
         int ours = challenge("acme").length();
-        List<Integer> lengths = IntStream.range(0, 200)
-                .mapToObj(i -> challenge("ghost" + i).length())
-                .toList();
+        List<String> challenges = IntStream.range(0, 200).mapToObj(i -> challenge("ghost" + i)).toList();
 
-        assertThat(lengths).filteredOn(length -> length == ours).hasSizeBetween(140, 199);
+        assertThat(challenges).filteredOn(each -> each.length() != ours).hasSizeBetween(1, 60)
+.map(each -> new String(Base64.getDecoder().decode(each.substring(2, each.indexOf(','))), UTF_8))
+.allMatch(salt -> salt.matches("[0-9a-z]{20,26}"));
     }
 
     private String challenge(String login) {

@@ -123,6 +123,19 @@ class QuotaTest {
         }
     }
 
+    @Test
+    void aRefusalOfAnotherTenantsTopicDoesNotTellOfThatTenantsDebt() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_IN, SCANT, Quota.BYTES_OUT, SCANT));
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isGreaterThan(ALMOST_LONGEST_DEBT);
+        assertThat(acme.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs())
+                .isGreaterThan(ALMOST_LONGEST_DEBT);
+
+        try (RawClient neighbour = node.connectAs("mallory")) {
+            assertThat(write(neighbour, "acme.orders").throttleTimeMs()).isZero();
+            assertThat(neighbour.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs()).isZero();
+        }
+    }
+
     private static Supplier<FetchResponseData> emptyPolls(RawClient client, Topic topic) {
         FetchRequestData request = Requests.fetch(topic, 0).setMaxWaitMs(0).setSessionEpoch(0);
         int session = client.call(request, FetchResponseData.class).sessionId();

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.metadata.RestoreStep;
+import quire.model.metadata.Restoration;
+import quire.model.metadata.JournalKind;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
@@ -67,6 +70,16 @@ class BackupTest {
     private static <T> T await(SimulatedCluster cluster, CompletableFuture<T> future) {
         cluster.runUntil(future::isDone, LIMIT);
         return future.join();
+    }
+
+    @Test
+    void noTopicIsCreatedDuringARestore() {
+        SimulatedCluster cluster = start(1, 3);
+        var restoration = new Restoration(true, 0, List.of(new Restoration.Source(1, "old/")), false);
+        assertThat(cluster.administer(new RestoreStep.Begin(restoration, List.of(JournalKind.values()))).isOk()).isTrue();
+
+        assertThat(cluster.administer(new AdminCommand.CreateTopic("early.bird", 1, Map.of(), 1)).message())
+                .contains("is being restored");
     }
 
     private static SimulatedCluster restore(SimulatedCluster old, long asOfMillis, long seed) {

@@ -245,7 +245,6 @@ class TransactionTest {
     }
 
     private void endOneAndAbandonAnotherAfter(Outcome refusal, Runnable cause) {
-        assertThat(cluster.administer(new TenantCommand.SetQuotas("shop", Map.of(Quota.PARTITIONS, 9L))).isOk()).isTrue();
         TransactionalProducer till = start("till", Protocol.KIP_890);
         succeed(start("kiosk", Protocol.OLDER).write(orders, "abandoned"));
         succeed(till.write(orders, "ordered"));

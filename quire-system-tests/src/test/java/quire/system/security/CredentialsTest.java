@@ -205,6 +205,8 @@ class CredentialsTest {
         for (String host : List.of("evil.example:80", "localhost.evil.example", "LOCALHOST:1", "[::1]:1", "10.1.2.3")) {
             assertThat(node.http(node.trusting, "GET /api/session HTTP/1.1\r\nHost: " + host + "\r\n\r\n"))
                     .startsWith(host.contains("evil") ? "HTTP/1.1 403" : "HTTP/1.1 401");
+            assertThat(node.http(node.trusting, "GET / HTTP/1.1\r\nHost: " + host + "\r\n\r\n"))
+                    .startsWith(host.contains("evil") ? "HTTP/1.1 403" : "HTTP/1.1 200");
         }
         node.get("/metrics", "operator.ada");
         assertThat(node.log())
