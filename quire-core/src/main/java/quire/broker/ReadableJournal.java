@@ -54,21 +54,24 @@ public interface ReadableJournal extends Leadership {
     }
 
     /** See {@link quire.spi.Partitions#findAborts}. */
-    default CompletableFuture<Aborts> findAborts(Topic topic, Route route, List<BatchBytes> batches, long from, Aborts.Patience patience) {
+    default CompletableFuture<Aborts> findAborts(
+            Topic topic, Route route, List<BatchBytes> batches, long from, Aborts.Patience patience) {
         for (BatchBytes batch : batches) {
             if (batch.isTransactional() && !batch.isMarker()) {
                 return findAborts(
                         topic,
                         route,
                         Math.max(from, batch.baseOffset()),
-                        batches.getLast().endOffset(), patience);
+                        batches.getLast().endOffset(),
+                        patience);
             }
         }
         return CompletableFuture.completedFuture(Aborts.NONE);
     }
 
     /** The same for a range, which must begin within a batch that a transaction wrote. */
-    default CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to, Aborts.Patience patience) {
+    default CompletableFuture<Aborts> findAborts(
+            Topic topic, Route route, long from, long to, Aborts.Patience patience) {
         return CompletableFuture.completedFuture(Aborts.NONE);
     }
 

@@ -72,11 +72,14 @@ class LoginTest {
     @Test
     void madeUpSaltsLookLikeOursOrNowAndThenLikeThoseOfKafkasClient() {
         int ours = challenge("acme").length();
-        List<String> challenges = IntStream.range(0, 200).mapToObj(i -> challenge("ghost" + i)).toList();
+        List<String> challenges =
+                IntStream.range(0, 200).mapToObj(i -> challenge("ghost" + i)).toList();
 
-        assertThat(challenges).filteredOn(each -> each.length() != ours).hasSizeBetween(1, 60)
-.map(each -> new String(Base64.getDecoder().decode(each.substring(2, each.indexOf(','))), UTF_8))
-.allMatch(salt -> salt.matches("[0-9a-z]{20,26}"));
+        assertThat(challenges)
+                .filteredOn(each -> each.length() != ours)
+                .hasSizeBetween(1, 60)
+                .map(each -> new String(Base64.getDecoder().decode(each.substring(2, each.indexOf(','))), UTF_8))
+                .allMatch(salt -> salt.matches("[0-9a-z]{20,26}"));
     }
 
     private String challenge(String login) {

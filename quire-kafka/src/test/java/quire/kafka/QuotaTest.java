@@ -132,7 +132,10 @@ class QuotaTest {
 
         try (RawClient neighbour = node.connectAs("mallory")) {
             assertThat(write(neighbour, "acme.orders").throttleTimeMs()).isZero();
-            assertThat(neighbour.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs()).isZero();
+            assertThat(neighbour
+                            .call(Requests.fetch(orders, 0), FetchResponseData.class)
+                            .throttleTimeMs())
+                    .isZero();
         }
     }
 

@@ -23,9 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.model.metadata.RestoreStep;
-import quire.model.metadata.Restoration;
-import quire.model.metadata.JournalKind;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
@@ -44,6 +41,9 @@ import quire.feature.tiering.status.TierInspector;
 import quire.model.OffsetRange;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.Restoration;
+import quire.model.metadata.RestoreStep;
 import quire.spi.BucketSettings;
 import quire.storage.Replica;
 
@@ -76,9 +76,12 @@ class BackupTest {
     void noTopicIsCreatedDuringARestore() {
         SimulatedCluster cluster = start(1, 3);
         var restoration = new Restoration(true, 0, List.of(new Restoration.Source(1, "old/")), false);
-        assertThat(cluster.administer(new RestoreStep.Begin(restoration, List.of(JournalKind.values()))).isOk()).isTrue();
+        assertThat(cluster.administer(new RestoreStep.Begin(restoration, List.of(JournalKind.values())))
+                        .isOk())
+                .isTrue();
 
-        assertThat(cluster.administer(new AdminCommand.CreateTopic("early.bird", 1, Map.of(), 1)).message())
+        assertThat(cluster.administer(new AdminCommand.CreateTopic("early.bird", 1, Map.of(), 1))
+                        .message())
                 .contains("is being restored");
     }
 

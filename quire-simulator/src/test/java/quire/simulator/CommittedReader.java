@@ -61,7 +61,8 @@ final class CommittedReader {
                             .map(BatchBytes::new)
                             .filter(batch -> batch.baseOffset() < stable)
                             .toList();
-                    var search = leader.led().findAborts(partition.topic(), leader.route(), batches, from, Aborts.Patience.BRIEF);
+                    var search = leader.led()
+                            .findAborts(partition.topic(), leader.route(), batches, from, Aborts.Patience.BRIEF);
                     partition.cluster.world.reachIf(!search.isDone(), Situation.ABORTS_FOUND_BY_THEIR_MARKERS);
                     return search.thenAccept(
                             aborts -> batches.forEach(batch -> take(leader.node(), batch, !aborts.cover(batch))));

@@ -99,8 +99,9 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
                             .map(batch -> requireWithin(partition, batch, led.nextOffset(route.pieceId())))
                             .filter(batch -> batch.baseOffset() < stable && offset < stable)
                             .toList();
-                    Optional<Aborts> aborts = cluster.await(led.findAborts(partition.topic(), route, batches, offset, Aborts.Patience.BRIEF)
-                            .handle((found, _) -> Optional.ofNullable(found)));
+                    Optional<Aborts> aborts = cluster.await(
+                            led.findAborts(partition.topic(), route, batches, offset, Aborts.Patience.BRIEF)
+                                    .handle((found, _) -> Optional.ofNullable(found)));
                     if (batches.isEmpty() || aborts.isEmpty()) {
                         cluster.runFor(Duration.ofMillis(100));
                         return false;

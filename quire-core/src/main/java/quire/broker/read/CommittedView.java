@@ -80,9 +80,11 @@ public abstract sealed class CommittedView implements ReadableJournal permits Le
     }
 
     @Override
-    public CompletableFuture<Aborts> findAborts(Topic topic, Route route, long from, long to, Aborts.Patience patience) {
+    public CompletableFuture<Aborts> findAborts(
+            Topic topic, Route route, long from, long to, Aborts.Patience patience) {
         return transactions.findAborts(
-                new OffsetRange(route.pieceId(), from, to), patience,
+                new OffsetRange(route.pieceId(), from, to),
+                patience,
                 (offset, maxBytes) -> readBatches(topic, route, offset, maxBytes));
     }
 

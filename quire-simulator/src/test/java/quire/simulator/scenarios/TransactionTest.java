@@ -234,9 +234,11 @@ class TransactionTest {
 
     @Test
     void aSuspendedTenantsTransactionsStillGetTheirMarkers() {
-        endOneAndAbandonAnotherAfter(Outcome.SUSPENDED, () -> assertThat(
-                        cluster.administer(new TenantCommand.SetSuspended("shop", true)).isOk())
-                .isTrue());
+        endOneAndAbandonAnotherAfter(
+                Outcome.SUSPENDED,
+                () -> assertThat(cluster.administer(new TenantCommand.SetSuspended("shop", true))
+                                .isOk())
+                        .isTrue());
     }
 
     @Test
@@ -292,7 +294,8 @@ class TransactionTest {
         succeed(till.write(orders, "half of the second"));
 
         TransactionDesk desk = till.coordinator().broker().service(TransactionDesk.class);
-        assertThat(cluster.await(desk.end(sender, true, protocol == Protocol.KIP_890)).ruling())
+        assertThat(cluster.await(desk.end(sender, true, protocol == Protocol.KIP_890))
+                        .ruling())
                 .isNotEqualTo(Ruling.GRANTED);
 
         cluster.runFor(ofSeconds(1));

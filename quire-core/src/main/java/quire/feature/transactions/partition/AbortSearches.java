@@ -50,7 +50,8 @@ final class AbortSearches {
     }
 
     /** Any thread may call it. */
-    CompletableFuture<Aborts> find(JournalView state, OffsetRange range, Aborts.Patience patience, JournalTransactions.ScanReader reader) {
+    CompletableFuture<Aborts> find(
+            JournalView state, OffsetRange range, Aborts.Patience patience, JournalTransactions.ScanReader reader) {
         // In this order: if the batches are still there afterwards, no trim or cleaning had taken their aborts from the
         // index.
         AbortIndex index =
@@ -78,9 +79,9 @@ final class AbortSearches {
                 .max(Comparator.comparingLong(AbortScan::position))
                 .orElseGet(() -> new AbortScan(search.range.partitionId(), search.range.from()));
         idle.remove(scan);
-if (patience == Aborts.Patience.BRIEF) {
-running.put(search.result, tick + BRIEF_TICKS);
-}
+        if (patience == Aborts.Patience.BRIEF) {
+            running.put(search.result, tick + BRIEF_TICKS);
+        }
         advance(search, scan);
     }
 
