@@ -55,6 +55,11 @@ public final class Cadence {
         return isInRounds ? roundNanos : 0;
     }
 
+    /** Whether the node is busy. Any thread may ask. */
+    public boolean isInRounds() {
+        return isInRounds;
+    }
+
     long hotDelayNanos() {
         return isInRounds ? hotDelayNanos : 0;
     }

@@ -86,6 +86,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final CleanerHost cleanerHost;
     private final @Nullable BucketHost bucketHost;
     private final IdleHeap idleHeap;
+    private final SchedulerHints hints = new SchedulerHints();
     private final Store store;
     private final PeerLinks links;
     private final Engine engine;
@@ -178,6 +179,9 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         if (!isPreparedForBacklogs && stats.usedBytes() > BACKLOG_BYTES) {
             isPreparedForBacklogs = true;
             FileDisk.prepareForBacklogs();
+        }
+        if (cadence.isInRounds()) {
+            hints.giveToNewThreads();
         }
         idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
     }
