@@ -1,4 +1,7 @@
 package quire.broker.history;
+import quire.model.entry.CommittedBatch;
+import java.util.function.Function;
+import java.util.List;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +15,12 @@ public interface ReadScheduler {
         T run() throws IOException;
     }
 
-    <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read);
+    default <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read) {
+        return submit(tenant, cost, read, _ -> List.of());
+    }
+
+    /** @param batchesIn if a result has any, its tenant is charged at most the time that they should take */
+    <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read, Function<T, List<CommittedBatch>> batchesIn);
 
     /** For a consumer that has earned, at its partition's leader, the right not to wait. */
     <T> CompletableFuture<T> submitOnCredit(String tenant, int cost, Read<T> read);

@@ -1,4 +1,5 @@
 package quire.broker.read;
+import java.util.function.Function;
 
 import java.io.IOException;
 import java.util.HashSet;
@@ -41,7 +42,6 @@ public final class BacklogReads implements ReadScheduler {
         /** Let go of once it has run: after going on credit, the fetch keeps its place in the queue for a long time. */
         volatile CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
 
-        long mostChargedNanos = Long.MAX_VALUE;
 
         Fetch(String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
             this.tenant = tenant;
@@ -50,23 +50,24 @@ public final class BacklogReads implements ReadScheduler {
             this.read = read;
         }
 
-        void run(boolean isOnCredit) {
-            complete(result, () -> {
+        long run(boolean isOnCredit) {
+            long mostChargedNanos = completeAndWeigh(result, () -> {
                 List<CommittedBatch> batches = read.run();
                 if (!batches.isEmpty()) {
                     noteProgress(consumer, batches, isOnCredit);
-                    mostChargedNanos = LightReaders.usualNanos(batches);
                 }
                 return batches;
-            });
+            }, batches -> batches);
             result = CompletableFuture.completedFuture(List.of());
+            return mostChargedNanos;
         }
     }
 
+    /** @param read returns the most nanoseconds that its tenant may be charged */
     private record Waiting(
             String tenant,
             BooleanSupplier isDone,
-            Runnable read,
+            LongSupplier read,
             @Nullable Fetch fetch) {}
 
     private final Executor readers;
@@ -95,10 +96,10 @@ public final class BacklogReads implements ReadScheduler {
     }
 
     @Override
-    public <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read) {
+    public <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
-            waiting.add(tenant, new Waiting(tenant, result::isDone, () -> complete(result, read), null), cost);
+            waiting.add(tenant, new Waiting(tenant, result::isDone, () -> completeAndWeigh(result, read, batchesIn), null), cost);
             bytesRead += Math.max(0, cost - READ_COST);
         }
         dispatch();
@@ -202,6 +203,12 @@ public final class BacklogReads implements ReadScheduler {
         }
     }
 
+    private static <T> long completeAndWeigh(CompletableFuture<T> result, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
+        complete(result, read);
+        List<CommittedBatch> batches = result.isCompletedExceptionally() ? List.of() : batchesIn.apply(result.join());
+        return batches.isEmpty() ? Long.MAX_VALUE : LightReaders.usualNanos(batches);
+    }
+
     private void dispatch() {
         while (takeNext() instanceof Runnable next) {
             readers.execute(next);
@@ -253,10 +260,10 @@ public final class BacklogReads implements ReadScheduler {
 
     private void run(Waiting next, boolean isPaced) {
         long began = nanos.getAsLong();
-        next.read.run();
+        long mostChargedNanos = next.read.getAsLong();
         synchronized (this) {
             long now = nanos.getAsLong();
-            long chargedNanos = next.fetch == null ? now - began : Math.min(now - began, next.fetch.mostChargedNanos);
+            long chargedNanos = Math.min(now - began, mostChargedNanos);
             lightReaders.charge(next.tenant, chargedNanos);
             if (isPaced) {
                 pace.finished(now - began, now);

@@ -230,6 +230,15 @@ class BacklogReadsTest {
         }
     }
 
+    @Test
+    void smallReadsOfAnEarlierPieceStayLightOnAMachineThatIsShortOfCpu() {
+        for (int read = 0; read < 10; read++) {
+            reads.submit("acme", MIB, () -> now += 30 * MILLI, _ -> List.of(new CommittedBatch(7, 0, 0, new BatchBytes(new byte[1000]))));
+            assertThat(readers).as("read %d", read).hasSize(1);
+            readers.remove().run();
+        }
+    }
+
     private void earnCreditAt(long offset) {
         reads.hasEarned(new BacklogReads.Consumer(0, offset, () -> 0));
     }
