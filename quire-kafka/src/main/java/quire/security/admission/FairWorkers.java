@@ -1,4 +1,7 @@
 package quire.security.admission;
+import java.util.concurrent.TimeUnit;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.EventExecutor;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +36,15 @@ final class FairWorkers implements AutoCloseable {
         add(line, origin, task);
         result.whenComplete((_, _) -> remove(line, origin, task));
         return result;
+    }
+
+    /**
+     * Has a worker wait until the loop has looked at its sockets, and then run the task. A loop runs plain tasks for as long as
+     * it has any, so several workers that took turns at giving it one would keep it from accepting.
+     */
+    static Future<?> awaitNextRound(EventExecutor loop, Runnable task) {
+        Future<Future<?>> scheduled = loop.submit(() -> loop.schedule(task, 0, TimeUnit.NANOSECONDS));
+        return scheduled.awaitUninterruptibly().getNow().awaitUninterruptibly();
     }
 
     private synchronized void add(Line line, Origin origin, Runnable task) {

@@ -1,4 +1,5 @@
 package quire.security.admission;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInitializer;
@@ -28,6 +29,9 @@ import quire.security.Tls;
  */
 public final class GuardedPort implements AutoCloseable {
     private static final int CLOSE_MILLIS = 200;
+
+    /** From each socket, in a round of the loop. Each worker can add one handshake to that round. */
+    private static final int ACCEPTS_PER_WORKER = 16;
 
     /** The protocol behind a port. */
     public interface Service {
@@ -81,6 +85,7 @@ public final class GuardedPort implements AutoCloseable {
                 .group(accepting)
                 .channel(Transport.BEST.listening())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_WORKER * (tls == null ? 1 : kind.workerThreads())))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
@@ -144,9 +149,7 @@ public final class GuardedPort implements AutoCloseable {
         stranger.moveTo(silent);
         stranger.work(() -> {
             SSLEngine engine = kind.newEngine(secure);
-            return channel.eventLoop()
-                    .submit(() -> shakeHands(channel, stranger, engine))
-                    .awaitUninterruptibly();
+            return FairWorkers.awaitNextRound(channel.eventLoop(), () -> shakeHands(channel, stranger, engine));
         });
     }
 

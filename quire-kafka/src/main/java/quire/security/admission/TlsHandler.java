@@ -53,7 +53,7 @@ public final class TlsHandler extends SslHandler {
         Executor inTurn = task -> stranger.work(() -> {
             task.run();
             if (engine instanceof ReferenceCountedOpenSslEngine) {
-                loop.submit(() -> {}).awaitUninterruptibly();
+                FairWorkers.awaitNextRound(loop, () -> {});
             }
             return task;
         });

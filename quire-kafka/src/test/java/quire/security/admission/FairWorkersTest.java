@@ -1,4 +1,8 @@
 package quire.security.admission;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.EventLoopGroup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.security.admission.Origin.Reputation.HAS_ONLY_FAILED;
@@ -17,6 +21,29 @@ class FairWorkersTest {
 
     private void submit(String name, Origin origin, boolean underWay) {
         all.add(workers.submit(origin, underWay, () -> done.add(name)));
+    }
+
+    @Test
+    void aWorkersTaskNeverProlongsTheLoopsRunOfTasks() {
+        EventLoopGroup group = GuardedPort.newLoop("accept");
+        var loop = (SingleThreadEventLoop) group.next();
+        var hasRunEnded = new AtomicBoolean();
+        var sawTheEnd = new AtomicBoolean();
+        var isRunning = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            loop.executeAfterEventLoopIteration(() -> hasRunEnded.set(true));
+            int pending = loop.pendingTasks();
+            isRunning.complete(true);
+            while (loop.pendingTasks() == pending) {
+                Thread.onSpinWait();
+            }
+        });
+        isRunning.join();
+
+        var _ = FairWorkers.awaitNextRound(loop, () -> sawTheEnd.set(hasRunEnded.get()));
+
+        group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        assertThat(sawTheEnd).isTrue();
     }
 
     @Test
