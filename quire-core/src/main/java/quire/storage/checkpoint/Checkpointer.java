@@ -36,8 +36,8 @@ public final class Checkpointer {
     /** With fewer, flushes are too rare to pace a draft, and few writes would meet a long turn. */
     private static final int BUSY_RECORDS_PER_TICK = 10;
 
-    /** Encoding so much holds the engine for about a third of a millisecond. */
-    private static final int MOST_BYTES_PER_TURN = 64 << 10;
+    /** Encoding so much holds the engine for under a millisecond. */
+    private static final int MOST_BYTES_PER_TURN = 16 << 10;
 
     private final CheckpointWriter writer;
     private final CheckpointFiles pair;
