@@ -21,3 +21,6 @@ its own machine might prefer the defaults, and `JAVA_OPTS` can restore them.
 
 **On two cores** even that was too much: the fault test's cold starts took 30 to 48 s, nearly all of it compiling. The test
 first gave its nodes the quick compiler only, but then it no longer tested what we ship. The launcher now does that itself.
+
+**A node with three cores or more of its own** now gets 150, 1200 and 12, which [save 5 to 7% once it is warm](../experiments/choosing-a-collector.md) and harm only crowded nodes.
+The launcher can't see who shares its cores, so `quire cluster up` tells it in `QUIRE_CORES`. The tests' nodes share theirs, and keep the lower limits.

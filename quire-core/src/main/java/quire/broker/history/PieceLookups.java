@@ -47,7 +47,11 @@ public final class PieceLookups {
         var tiers = new TieredReplica(replica, evicted, disk);
         Function<ReadScheduler.Read<PieceAnswer>, CompletableFuture<PieceAnswer>> onDisk = read -> query.isUrgent()
                 ? disk.submitOnCredit(query.tenant(), costOf(query), read)
-                : disk.submit(query.tenant(), costOf(query), read, answer -> answer instanceof PieceBatches found ? found.batches() : List.of());
+                : disk.submit(
+                        query.tenant(),
+                        costOf(query),
+                        read,
+                        answer -> answer instanceof PieceBatches found ? found.batches() : List.of());
         return switch (query) {
             case ReadPiece read ->
                 tiers.read(

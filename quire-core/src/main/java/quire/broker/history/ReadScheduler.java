@@ -1,10 +1,10 @@
 package quire.broker.history;
-import quire.model.entry.CommittedBatch;
-import java.util.function.Function;
-import java.util.List;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import quire.model.entry.CommittedBatch;
 
 /** Gives tenants their turns at this node's disk. Cancelling a result spares its read. */
 public interface ReadScheduler {

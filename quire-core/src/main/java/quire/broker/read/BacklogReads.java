@@ -1,5 +1,4 @@
 package quire.broker.read;
-import java.util.function.Function;
 
 import java.io.IOException;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +42,6 @@ public final class BacklogReads implements ReadScheduler {
         /** Let go of once it has run: after going on credit, the fetch keeps its place in the queue for a long time. */
         volatile CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
 
-
         Fetch(String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
             this.tenant = tenant;
             this.cost = cost;
@@ -51,13 +50,16 @@ public final class BacklogReads implements ReadScheduler {
         }
 
         long run(boolean isOnCredit) {
-            long mostChargedNanos = completeAndWeigh(result, () -> {
-                List<CommittedBatch> batches = read.run();
-                if (!batches.isEmpty()) {
-                    noteProgress(consumer, batches, isOnCredit);
-                }
-                return batches;
-            }, batches -> batches);
+            long mostChargedNanos = completeAndWeigh(
+                    result,
+                    () -> {
+                        List<CommittedBatch> batches = read.run();
+                        if (!batches.isEmpty()) {
+                            noteProgress(consumer, batches, isOnCredit);
+                        }
+                        return batches;
+                    },
+                    batches -> batches);
             result = CompletableFuture.completedFuture(List.of());
             return mostChargedNanos;
         }
@@ -96,10 +98,14 @@ public final class BacklogReads implements ReadScheduler {
     }
 
     @Override
-    public <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
+    public <T> CompletableFuture<T> submit(
+            String tenant, int cost, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
-            waiting.add(tenant, new Waiting(tenant, result::isDone, () -> completeAndWeigh(result, read, batchesIn), null), cost);
+            waiting.add(
+                    tenant,
+                    new Waiting(tenant, result::isDone, () -> completeAndWeigh(result, read, batchesIn), null),
+                    cost);
             bytesRead += Math.max(0, cost - READ_COST);
         }
         dispatch();
@@ -203,7 +209,8 @@ public final class BacklogReads implements ReadScheduler {
         }
     }
 
-    private static <T> long completeAndWeigh(CompletableFuture<T> result, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
+    private static <T> long completeAndWeigh(
+            CompletableFuture<T> result, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
         complete(result, read);
         List<CommittedBatch> batches = result.isCompletedExceptionally() ? List.of() : batchesIn.apply(result.join());
         return batches.isEmpty() ? Long.MAX_VALUE : LightReaders.usualNanos(batches);

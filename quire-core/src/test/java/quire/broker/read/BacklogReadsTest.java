@@ -233,7 +233,11 @@ class BacklogReadsTest {
     @Test
     void smallReadsOfAnEarlierPieceStayLightOnAMachineThatIsShortOfCpu() {
         for (int read = 0; read < 10; read++) {
-            reads.submit("acme", MIB, () -> now += 30 * MILLI, _ -> List.of(new CommittedBatch(7, 0, 0, new BatchBytes(new byte[1000]))));
+            reads.submit(
+                    "acme",
+                    MIB,
+                    () -> now += 30 * MILLI,
+                    _ -> List.of(new CommittedBatch(7, 0, 0, new BatchBytes(new byte[1000]))));
             assertThat(readers).as("read %d", read).hasSize(1);
             readers.remove().run();
         }

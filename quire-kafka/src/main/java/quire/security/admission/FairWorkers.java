@@ -1,13 +1,13 @@
 package quire.security.admission;
-import java.util.concurrent.TimeUnit;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.EventExecutor;
 
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

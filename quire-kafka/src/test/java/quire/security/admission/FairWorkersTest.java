@@ -1,17 +1,17 @@
 package quire.security.admission;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.EventLoopGroup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.security.admission.Origin.Reputation.HAS_ONLY_FAILED;
 import static quire.security.admission.Origin.Reputation.UNKNOWN;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FairWorkersTest {
