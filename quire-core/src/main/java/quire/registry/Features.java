@@ -16,7 +16,10 @@ import quire.feature.transactions.partition.PartitionTransactionsFeature;
 import quire.feature.usage.UsageFeature;
 import quire.spi.Feature;
 
-/** Every feature. A node starts and calls them in this order. docs/internals/adding-a-feature.md says how to add one. */
+/**
+ * Every feature. A node starts and calls them in this order. docs/internals/adding-a-feature.md says how to add one.
+ * The core's own messages are 0 to 95, and 152 to 159.
+ */
 public final class Features {
     public static final List<Feature> ALL = List.of(
             new RetentionFeature(), // messages 96 to 111

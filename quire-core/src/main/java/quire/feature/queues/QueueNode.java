@@ -30,7 +30,7 @@ final class QueueNode {
     }
 
     int leaderOf(int journal) {
-        return context.cluster().topology().journal(journal).leader();
+        return context.cluster().topology().leaderOf(journal);
     }
 
     /** Reads as Fetch does, at the tenant's cost, and parses beside the engine. It completes on the engine, even if it fails. */

@@ -6,8 +6,6 @@ import java.util.function.LongFunction;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.Ticks;
-import quire.model.metadata.JournalRow;
-import quire.model.metadata.Topology;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls.Patience;
 
@@ -21,9 +19,7 @@ record LeaderCalls(NodeContext node) {
                 .thenApply(Optional::orElseThrow);
     }
 
-    /** A loss of metadata can take a journal's row away. */
     int leaderOf(int journal) {
-        Topology topology = node.cluster().topology();
-        return journal < topology.journals().size() ? topology.journal(journal).leader() : JournalRow.NOBODY;
+        return node.cluster().topology().leaderOf(journal);
     }
 }

@@ -9,7 +9,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Coded;
 
-/** A limit on one tenant. All but {@link #CONNECTIONS} apply to the whole cluster. */
+/** A limit on one tenant. All but {@link #CONNECTIONS} and {@link #TRANSACTIONAL_IDS} apply to the whole cluster. */
 public enum Quota implements Coded {
     /** A second. */
     BYTES_IN(0, 32L << 20),

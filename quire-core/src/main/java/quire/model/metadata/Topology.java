@@ -22,6 +22,11 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
         return journals.get(id);
     }
 
+    /** {@link JournalRow#NOBODY} also for a journal that has no row, since a loss of metadata can take one away. */
+    public int leaderOf(int journal) {
+        return journal < journals.size() ? journal(journal).leader() : JournalRow.NOBODY;
+    }
+
     /**
      * The nodes whose copies have every journal's latest floor, since they may have to back up the catalog. Any other node is sure to have
      * only those of its own replicas.

@@ -67,7 +67,7 @@ final class ForeignCopies {
                 .toList();
         var _ = node.calls()
                 .ask(
-                        () -> journal.topology().journal(holder).leader(),
+                        () -> journal.topology().leaderOf(holder),
                         id -> new RestoreMessage.AwaitSaved(holder, id, copyIds),
                         RestoreMessage.Saved.class,
                         patience)

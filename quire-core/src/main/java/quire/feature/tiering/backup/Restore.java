@@ -154,10 +154,7 @@ public final class Restore {
                 .thenComposeAsync(
                         _ -> node.calls()
                                 .ask(
-                                        () -> node.cluster()
-                                                .topology()
-                                                .journal(journal)
-                                                .leader(),
+                                        () -> node.cluster().topology().leaderOf(journal),
                                         id -> new RestoreMessage.LoadBackup(journal, id),
                                         BackupLoaded.class,
                                         LOADING),

@@ -187,10 +187,7 @@ public final class CoordinatorService implements TransactionDesk {
                 Coordinators.routeOf(node.cluster().catalog(), producer.transactionalId()) instanceof Route shard
                         ? node.calls()
                                 .ask(
-                                        () -> node.cluster()
-                                                .topology()
-                                                .journal(shard.journal())
-                                                .leader(),
+                                        () -> node.cluster().topology().leaderOf(shard.journal()),
                                         id -> request.apply(shard.journal(), id),
                                         replyType,
                                         PATIENCE)

@@ -143,7 +143,7 @@ final class DecisionSender {
         delivery.asked.addAll(partitionIds);
         var _ = node.calls()
                 .ask(
-                        () -> node.cluster().topology().journal(journal).leader(),
+                        () -> node.cluster().topology().leaderOf(journal),
                         request,
                         TransactionEnded.class,
                         PATIENCE)

@@ -74,10 +74,7 @@ final class LingeringTransactions {
         if (Coordinators.routeOf(node.cluster().catalog(), name.producer().transactionalId()) instanceof Route shard) {
             node.calls()
                     .ask(
-                            () -> node.cluster()
-                                    .topology()
-                                    .journal(shard.journal())
-                                    .leader(),
+                            () -> node.cluster().topology().leaderOf(shard.journal()),
                             id -> new TransactionMessage.AskDecision(
                                     shard.journal(), id, name.producer(), name.serial()),
                             TransactionMessage.DecisionTold.class,
