@@ -142,11 +142,7 @@ final class DecisionSender {
     private void ask(Delivery delivery, int journal, List<Long> partitionIds, LongFunction<Message> request) {
         delivery.asked.addAll(partitionIds);
         var _ = node.calls()
-                .ask(
-                        () -> node.cluster().topology().leaderOf(journal),
-                        request,
-                        TransactionEnded.class,
-                        PATIENCE)
+                .ask(() -> node.cluster().topology().leaderOf(journal), request, TransactionEnded.class, PATIENCE)
                 .thenAccept(reply -> {
                     partitionIds.forEach(delivery.asked::remove);
                     reply.ifPresent(ended -> confirm(delivery, ended.partitionIds()));
