@@ -55,5 +55,5 @@ A late fetch is no wrong answer, and two seconds is within the request timeout t
 
 **What is left** is the first second of a node's first crowd, with a p99 of 150 ms or more where later crowds cause 20 to
 50. The fetch path's compiled code has never seen a disk read, so the JVM throws it away just then. Forbidding such
-speculation (`-XX:PerMethodTrapLimit=0`) still gave 139 ms, so that isn't all of it. [docs/internals/storage.md](../../docs/internals/storage.md#measured)
+speculation (`-XX:PerMethodTrapLimit=0`) still gave 139 ms, so that isn't all of it. [Runs for storage](../experiments/runs-for-storage.md)
 has the result.

@@ -52,4 +52,4 @@ each comparison is between runs made one after the other.
 
 **What is left** is mostly the JVM's own warming up: with 15,000 partitions and under 1,000 records to replay, opening still
 takes 77 to 89 ms. Loading partitions lazily would shorten the logged time, but retention visits them all as soon as the
-node joins, so it would only move the work. [docs/internals/storage.md](../../docs/internals/storage.md#measured) has the result.
+node joins, so it would only move the work. [Runs for storage](../experiments/runs-for-storage.md) has the result.

@@ -40,7 +40,7 @@ Only runs that were checked to their end are counted.
 | `377ba21` | Three clusters at once on an eight-core virtual machine, at a load of 70 | 96 | Stalls of up to 13.1 s; a false alarm. |
 | `17c0658` to `d7b30b0` | `FaultTest`, its campaigns on two cores, and disk faults on three nodes | 168 | Four runs with stalls over 10 s; [one loss](../bugs/storage/unscrubbed-checkpoints.md). |
 | `d9626a5`, with that fixed | The same seed again, and other series | 64 | Nothing. |
-| `1e534fe`, the last round | Three to seven nodes, with each of the 38 kinds four times or more. Includes `FaultTest`, and its campaigns on two cores. | 361 | Nothing. Longest stall 5.4 s; 17.0 s after a lost quorum. |
+| `1e534fe` | Three to seven nodes, with each of the 38 kinds four times or more. Includes `FaultTest`, and its campaigns on two cores. | 361 | Nothing. Longest stall 5.4 s; 17.0 s after a lost quorum. |
 
 The last row's times leave out `FaultTest` itself, which prints them only when it fails. In 148 of its faults, on
 machines of four cores, the nodes had only the quick compiler; they now get both unless there are just two cores.
@@ -80,7 +80,7 @@ whenever the power went. It checks its own messages. The disks were not slowed, 
 | `91282ab` | 6 nodes, 8 minutes | Power cut to one node 5 times and to all 6 times, some while starting | 761,907; 14.7 M | All kept. Longest stall 2.1 s; 5.3 s after all. |
 | `d304af8` | 5 nodes, 32 minutes | 48 drawn at random: 14 power cuts (5 repeated while starting), 8 kills (5 repeated), 6 clean restarts, 8 pauses, 12 network cuts | 3,696,521; 38.4 M | All kept. Longest stall 3.5 s. |
 | `28df893` | 6 nodes, 14 minutes | 20: power cut to one node 6 times and to all 4 times (once repeated while starting, once soon after all were killed and their files copied), 2 kills, 2 clean restarts, 2 pauses, 3 network cuts | 1,491,973; 26.1 M | All kept. Longest stall 3.0 s; 5.0 s after all. |
-| `5d0c791`, the last round, after a quiet log began to truncate reused files | 6 nodes, 3 minutes; the bench stopped halfway, so that the log fell quiet | Power cut to one node twice and to all twice | 267,477; 2.6 M | All kept. Longest stall 1.9 s; 4.1 s after all. |
+| `5d0c791`, after a quiet log began to truncate reused files | 6 nodes, 3 minutes; the bench stopped halfway, so that the log fell quiet | Power cut to one node twice and to all twice | 267,477; 2.6 M | All kept. Longest stall 1.9 s; 4.1 s after all. |
 
 ### Does it level off?
 The 32-minute run, with quiet topics kept 5 minutes, on the node that was never restarted:
@@ -114,7 +114,7 @@ second, kept 3 s, so that segments were reused.
 | `d304af8`, before the fix | 152, with all 39 kinds | Nothing | 3.5 s; 7.4 s |
 | The fix, just before it landed | The failing campaign's 20, with the same seed | Nothing | 0.9 s; 3.6 s |
 | `28df893` | 356: 186 with all 40 kinds, and the 170 pauses above | Nothing | 4.5 s; 11.0 s |
-| `5d0c791`, the last round | 30, of 14 kinds, mostly of disks | Nothing | 3.0 s; 5.5 s |
+| `5d0c791` | 30, of 14 kinds, mostly of disks | Nothing | 3.0 s; 5.5 s |
 
 The simulator passed 20,000 new seeds at `d304af8`, 20,000 with the fix, and 25,000 at `28df893`, where all 12 planted bugs
 were caught (compiled with `javac`, since those machines had no Maven repository). It passed 15,000 more at `5d0c791`.

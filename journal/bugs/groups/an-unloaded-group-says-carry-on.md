@@ -1,7 +1,7 @@
 # A group that isn't loaded tells anyone to carry on
 <!-- index: Consumer groups and queues | open; an expelled member's heartbeats succeed while its group is deferred -->
 
-**How it shows.** Found by the developer of [another fix](a-full-queue-lowers-commits.md), from reading. A classic heartbeat is answered with no error, whoever sends it, while its shard is loading, its group is
+**How it shows.** Found during [another fix](a-full-queue-lowers-commits.md), from reading. A classic heartbeat is answered with no error, whoever sends it, while its shard is loading, its group is
 [deferred](../../../docs/runbooks/groups-dont-fit.md) or its tenant is left out. So a member that was expelled before then, and hasn't heard, goes on reading partitions that are now another's. Its commits are refused.
 
 **Cause.** Java's client gives up if a heartbeat is answered with "loading", so `MembershipApis.answerInstead` says "carry on", once [the followers have confirmed the node](deposed-coordinator-says-carry-on.md).

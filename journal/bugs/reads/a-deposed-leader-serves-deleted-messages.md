@@ -5,7 +5,7 @@
 answered two raw fetches with messages below the new start. The tester who checks the record against the promises found a second form: a topic was deleted
 and created again, and its paused or cut-off leader served the old messages under the new topic's name, to librdkafka too. Testers of the clients and of the core found that too.
 
-The developer of the fix found three more answers with a stale start offset: an empty fetch, the repeat of an idempotent write, and `/api/node/pieces`.
+The fix turned up three more answers with a stale start offset: an empty fetch, the repeat of an idempotent write, and `/api/node/pieces`.
 
 **Cause.** A leader asked its followers whether it still led before it gave an offset or said "out of range", but not before it served messages. Those were
 committed, and it was overlooked that a deletion makes them wrong. The simulator checked only that what was served was committed. `bin/faults` doesn't record when a read

@@ -2,7 +2,7 @@
 <!-- index: Recovery from a loss | `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile -->
 
 **How it showed.** Every controller's disk was empty, and one was down. `--yes` printed "The controllers go on" and exited 0, but they waited for the third, as they must before they choose a cluster id.
-Found by the developer of [another fix](../controller/a-new-cluster-takes-a-live-ones-id.md).
+Found during [another fix](../controller/a-new-cluster-takes-a-live-ones-id.md).
 
 **Cause.** The command reported that its order had arrived, and never looked at what came of it.
 
