@@ -162,6 +162,12 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
         if (row.number() != remainder.number() || row.startOffset() > remainder.startOffset()) {
             return row;
         }
+        // A copy that the start moved into is listed at its whole size. Its journal must hear of the true one too.
+        if (row.isCopy()
+                && row.startOffset() == remainder.startOffset()
+                && row.retainedBytes() != remainder.retainedBytes()) {
+            return row.shrunkTo(remainder.retainedBytes());
+        }
         // The trim may have been decided before a hole shortened the piece.
         return row.endOffset() == remainder.endOffset()
                 ? remainder

@@ -105,6 +105,22 @@ public record SealedPiece(
                 givenUp);
     }
 
+    /** With the same messages, which take no more than this. Its journal has yet to confirm that. */
+    public SealedPiece shrunkTo(long bytes) {
+        return new SealedPiece(
+                number,
+                journal,
+                startOffset,
+                endOffset,
+                Math.min(retainedBytes, bytes),
+                oldestMillis,
+                maxTimestamp,
+                startEpoch,
+                lastEpoch,
+                Math.min(heldFrom, startOffset - 1),
+                givenUp);
+    }
+
     public SealedPiece asGivenUp() {
         return new SealedPiece(
                 number,

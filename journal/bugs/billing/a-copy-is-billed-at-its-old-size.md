@@ -1,0 +1,11 @@
+# A cleaned copy stayed billed at its old size
+<!-- index: Bills and quotas | a trim that overtook a cleaning left two counts of a copy's bytes -->
+
+**How it showed.** Schedule 2300 billed 6,783 stored bytes where the partitions held 6,293. Printing each piece showed one cleaned copy with 1,132 bytes by its own count, and 642 in its partition's list.
+
+**Cause,** by reading. The start had moved into the copy while that was written, so it was listed from the new start, at its whole size. Its journal confirmed that start.
+A later search found the true size. But the start was the same, so nothing seemed left to free, and the copy never heard of it.
+
+**Fix.** A change of size at the same start makes the row unconfirmed again. `PieceTest` shows it, and the schedule passes.
+
+**Left.** Until such a search or the next cleaning, both counts include the deleted messages.

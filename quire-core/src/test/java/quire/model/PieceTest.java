@@ -1,0 +1,25 @@
+package quire.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.model.entry.SealedPiece;
+
+class PieceTest {
+    @Test
+    void aCopyThatProvesSmallerAtTheSameStartIsFreedAgain() {
+        var copy = new SealedPiece(-1, 0, 0, 46, 1132, 0, 0, 1, 1);
+        Piece swapped = Piece.FIRST.withCopies(List.of(copy), 11, List.of());
+        SealedPiece confirmed = swapped.unfreed().getFirst().freed();
+
+        Piece measured = swapped.trimmedTo(confirmed).trimmedTo(confirmed.cutAt(11, 642, 0, 1));
+
+        assertThat(measured.unfreed()).extracting(SealedPiece::retainedBytes).containsExactly(642L);
+        assertThat(measured.trimmedTo(confirmed))
+                .as("after a late confirmation")
+                .isEqualTo(measured);
+        assertThat(measured.trimmedTo(measured.unfreed().getFirst().freed()).unfreed())
+                .isEmpty();
+    }
+}
