@@ -12,6 +12,10 @@ Now half of the simulator's schedules with a bucket keep it as it is at a random
 | 3 of 180 schedules, then 7 of 600 | The stated time was too late. It subtracted a journal's time from the wall clock, though the first stands still without a leader. It also took a catalog whose floor hadn't passed a backup as proof that the journal was idle. A floor is only a lower bound, and an idle journal may have uploads waiting |
 | 1 of 600 | A backup inherited its predecessor's stated time though it had shrunk. That went once a rebuilt map ended the inheritance |
 | 2 of 2,600 | Once maps could be rebuilt from the old prefix, one took a later object there, and served messages beyond the partition's end |
+| 1 of 7,800 more | A compacted partition had moved to a journal that was younger than the catalog's backup, and came back empty. A restore now looks for such journals |
+| 1 of those | A compacted piece that started within a batch was copied afresh for ever |
+| 1 of those | A replica whose index lacked a piece's first batches answered a search by time with "none". Presumably it was catching up, and its source had evicted them. Searches now check their first batch |
+| 1 of those | A read that began on a sealed piece, after its successor had freed it, came back empty. It now fails |
 | Fuzzing | A manifest with an empty copy threw an unchecked exception |
 
 ## Compacted partitions that move

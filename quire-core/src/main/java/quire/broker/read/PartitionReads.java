@@ -102,6 +102,12 @@ public final class PartitionReads {
     }
 
     CompletableFuture<List<CommittedBatch>> read(String tenant, long pieceId, long from, int maxBytes) {
+        // Only its successor knows whether those messages were deleted or copied.
+        if (replica.state().partition(pieceId) instanceof Partition held
+                && held.piece().sealed()
+                && from < held.firstRetainedOffset()) {
+            return failedFuture(new IOException("the partition has moved on"));
+        }
         long offset = pastGap(pieceId, from);
         BacklogReads.Consumer consumer = consumerAt(pieceId, offset);
         if (earlierPieceAt(pieceId, offset) instanceof SealedPiece row) {

@@ -213,6 +213,10 @@ public final class PartitionReader {
             IndexEntry found = first(new IndexQuery(
                     replica.key(), partitionId, from, IndexQuery.ANY, IndexQuery.ANY, IndexQuery.ANY, timestamp));
             if (index.health().level() == IndexHealth.Level.NONE && version == version()) {
+                // A replica that is catching up lacks the first batches if its source had evicted them.
+                if (found == null || found.baseOffset() > from) {
+                    var _ = new Walk(retained, from).next();
+                }
                 return found == null || found.endOffset() > retained.to() ? null : found.info();
             }
             // The search skips, so it can't see holes, and the true answer may lie in one.

@@ -50,7 +50,9 @@ final class RestoreRun implements Runnable {
         return new RestoreReport(
                 isDone,
                 failure,
-                saved == null ? 0 : Math.max(saved.journals().size(), restore.loaded().size()),
+                saved == null
+                        ? 0
+                        : Math.max(saved.journals().size(), restore.loaded().size()),
                 restore.loaded().size(),
                 (int) rows.tenants().stream()
                         .filter(tenant -> !tenant.deleted() && !tenant.name().equals(Tenant.DEFAULTS))

@@ -24,6 +24,7 @@ import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.spi.BucketSettings;
 import quire.spi.JournalContext;
+import quire.spi.PieceView;
 
 /**
  * A journal's pieces at one position, and what must be copied before that is a backup.
@@ -126,7 +127,10 @@ final class ManifestDraft {
             Span span = extent.span();
             OffsetRange wanted = untiered.get(extent.piece());
             liveBytes += wanted != null && span.endOffset() > wanted.from() ? span.sizeBytes() : 0;
-            hasDead |= wanted == null || span.baseOffset() < wanted.from();
+            // By bytes, since a piece may start within a batch, which no fresh copy would cure.
+            hasDead |= wanted == null
+                    || !(extent.piece().in(state) instanceof PieceView piece)
+                    || span.bytesBefore() < piece.bytesBeforeStart();
             // Its topic has stopped being compacted, and a piece's extents must never overlap.
             overlapsTier |= extent.piece().in(state) != null
                     && span.baseOffset()

@@ -1,12 +1,11 @@
 package quire.feature.tiering.backup;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import quire.model.metadata.JournalKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import quire.feature.tiering.bucket.PrefixOwner;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.GroupSettings;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Restoration;
 import quire.model.metadata.RestoreStep;
@@ -39,7 +39,7 @@ import quire.spi.PeerCalls;
 /** One try at a restore. The controller remembers that one has begun, so any node can try again. */
 public final class Restore {
     private static final int JOURNALS_PER_SEARCH = 32;
-private static final int BYTES_PER_COMMAND = 128 << 10;
+    private static final int BYTES_PER_COMMAND = 128 << 10;
 
     private static final PeerCalls.Patience LOADING = PeerCalls.Patience.repeating(90_000, 500);
 
@@ -90,7 +90,7 @@ private static final int BYTES_PER_COMMAND = 128 << 10;
                         Stream.of(new Restoration.Source(clusterId, prefix)), saved.restoration().sources().stream())
                 .toList();
         List<JournalKind> journals = journalsOf(saved, source, clusterId, asOf);
-errand.order(new RestoreStep.Begin(new Restoration(true, asOf, sources, false), journals));
+        errand.order(new RestoreStep.Begin(new Restoration(true, asOf, sources, false), journals));
         addRows(saved.rows());
         errand.forEachJournal(journals.size(), this::load, this::onLoaded);
         int epoch = IntStream.concat(
@@ -106,21 +106,26 @@ errand.order(new RestoreStep.Begin(new Restoration(true, asOf, sources, false), 
     }
 
     /** A journal that is younger than the catalog's backup may have the only copy of a compacted partition. It comes back as a quiet one. */
-private List<JournalKind> journalsOf(SavedCatalog saved, Bucket source, long clusterId, long asOf) {
-  List<JournalKind> kinds = new ArrayList<>(saved.journals().stream().map(JournalRow::kind).toList());
-  for (int searched = -1; searched < kinds.size(); ) {
-    int first = kinds.size();
-    searched = first;
-    errand.forEachJournal(JOURNALS_PER_SEARCH, index -> BackupFolder.ofJournal(bucket, source, clusterId, first + index).list(), (names, index) -> {
-      if (names.stream().anyMatch(name -> name.wallMillis() <= asOf)) {
-        kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
-      }
-    });
-  }
-  return kinds;
-}
+    private List<JournalKind> journalsOf(SavedCatalog saved, Bucket source, long clusterId, long asOf) {
+        List<JournalKind> kinds =
+                new ArrayList<>(saved.journals().stream().map(JournalRow::kind).toList());
+        for (int searched = -1; searched < kinds.size(); ) {
+            int first = kinds.size();
+            searched = first;
+            errand.forEachJournal(
+                    JOURNALS_PER_SEARCH,
+                    index -> BackupFolder.ofJournal(bucket, source, clusterId, first + index)
+                            .list(),
+                    (names, index) -> {
+                        if (names.stream().anyMatch(name -> name.wallMillis() <= asOf)) {
+                            kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
+                        }
+                    });
+        }
+        return kinds;
+    }
 
-private long ownerOf(Bucket source) {
+    private long ownerOf(Bucket source) {
         List<String> owners = errand.await(PrefixOwner.owners(source));
         errand.require(!owners.isEmpty(), "no cluster has used the prefix '" + prefix + "' of this bucket");
         errand.require(

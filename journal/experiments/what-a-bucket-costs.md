@@ -1,0 +1,18 @@
+# What a bucket costs
+<!-- index: Measurements | CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores -->
+
+On a shared machine, a bucket had raised the quiet acknowledgements' p99 from 6.3 to 14.0 ms. These runs of `benchmarks/bucket cost --cases standard` were on an idle one, two at a time, at e538eb19.
+
+| | CPU a message, µs | quiet p99, ms | pauses of all three JVMs in 15 s, ms |
+|---|---|---|---|
+| No bucket | 23.1, 24.5, 24.6 | 13.0, 13.5, 11.4 | 58, 60, 47 |
+| Bucket | 29.0, 29.6, 26.8 | 15.8, 15.2, 14.4 | 78, 91, 81 |
+| With one carrier for virtual threads | 28.5, 27.2 | 14.7, 14.7 | 72, 81 |
+| With the uploading threads at `SCHED_IDLE` | 31.3, 27.9 | 12.9, 14.0 | 98, 78 |
+
+- The guess that long hashes delay safepoints was wrong: reaching them took under 1 ms in all.
+- The idle priority wins back most of the 2 ms, so competition for the cores is the likely cause. It wasn't built, since a node that is short of CPU would then stop uploading.
+- The uploading threads take 5.5 µs a message. In a profile, MD5 and SHA-256 were the largest part. Over plain HTTP the SDK computes both.
+
+**The ceiling is unexplained.** With two cores a node, `benchmarks/bucket ceiling --cases standard --node-cores 2` gave 140,000 messages a second, against 579,000 without a bucket, in one run each.
+The ramp passes that rate in its eighth second, so a cold cluster that fell behind is one guess. It wasn't tested.
