@@ -215,7 +215,7 @@ final class PieceHistory {
 
     /** The newest piece speaks for the whole partition, and is all that remembers the older ones. */
     void checkState(int journal, Partition held) {
-        if (!isNewest(journal, held.id()) || partition.isDeleted()) {
+        if (!isNewest(journal, held.id())) {
             return;
         }
         long start = held.firstRetainedOffset();
@@ -226,6 +226,10 @@ final class PieceHistory {
             bytes = bytes <= history.retainedBytes() + history.cleaning.bytesFrom(0) - history.cleaning.bytesFrom(start)
                     ? Math.min(bytes, history.retainedBytes())
                     : bytes;
+        }
+        // Only now: a trim that was appended before the deletion may commit after it.
+        if (partition.isDeleted()) {
+            return;
         }
         List<Long> actual = List.of(start, held.nextOffset(), bytes);
         List<Long> expected = List.of(history.startOffset(), history.nextOffset(), history.retainedBytes());
