@@ -1,5 +1,6 @@
 package quire.broker;
 
+import quire.model.codec.ByteReader;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,6 +15,10 @@ public interface FrontEndPeers extends ClusterView {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
-    /** Sets what answers {@link #askFrontEnd} here. It is called on the engine thread, and declines by failing its result. */
-    default void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {}
+    /**
+     * Sets what answers {@link #askFrontEnd} here. It is called on the engine thread, and declines by failing its result.
+     *
+     * @param kind the int32 with which its questions begin. It is given the rest.
+     */
+    default void answerWith(int kind, Function<ByteReader, CompletableFuture<byte[]>> frontEnd) {}
 }

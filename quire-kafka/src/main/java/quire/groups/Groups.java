@@ -30,7 +30,6 @@ import quire.kafka.api.transaction.TransactionApis;
 import quire.kafka.cluster.UnadvertisedBrokers;
 import quire.kafka.screen.MemberTables;
 import quire.kafka.spec.ApiSpec;
-import quire.model.codec.ByteReader;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
@@ -55,13 +54,8 @@ public final class Groups implements AutoCloseable {
         var listings = new ShardListings(broker, coordinator);
 
         var shares = ListingShares.watch(broker, omissions, nanoClock);
-        broker.answerWith(question -> CompletableFuture.completedFuture(new ByteReader(question))
-                .thenComposeAsync(
-                        in -> switch (in.int32()) {
-                            case ListingShares.KIND -> CompletableFuture.completedFuture(shares.answer(in));
-                            default -> listings.answer(in);
-                        },
-                        coordinator.worker()));
+        broker.answerWith(ListingShares.KIND, in -> CompletableFuture.completedFuture(in).thenApplyAsync(shares::answer, coordinator.worker()));
+        broker.answerWith(ShardListings.KIND, in -> CompletableFuture.completedFuture(in).thenComposeAsync(listings::answer, coordinator.worker()));
         var commits = new OffsetCommitApi(broker, coordinator);
         specs = Stream.of(
                         List.of(

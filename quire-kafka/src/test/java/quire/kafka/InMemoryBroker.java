@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import quire.model.codec.ByteReader;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -136,7 +137,12 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public volatile Function<byte[], CompletableFuture<byte[]>> otherFrontEnd =
             _ -> CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
 
-    public volatile Function<byte[], CompletableFuture<byte[]>> ownFrontEnd = otherFrontEnd;
+    private final Map<Integer, Function<ByteReader, CompletableFuture<byte[]>>> answerers = new ConcurrentHashMap<>();
+
+    public final Function<byte[], CompletableFuture<byte[]>> ownFrontEnd = question -> {
+        var in = new ByteReader(question);
+        return Objects.requireNonNull(answerers.get(in.int32())).apply(in);
+    };
 
     private final ReadBarrier barrier =
             new ReadBarrier(NODE, cluster, engine, this::sync, () -> standing == ServingState.SERVING);
@@ -492,8 +498,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     @Override
-    public void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {
-        ownFrontEnd = frontEnd;
+    public void answerWith(int kind, Function<ByteReader, CompletableFuture<byte[]>> frontEnd) {
+        answerers.put(kind, frontEnd);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.fetch;
@@ -58,6 +59,7 @@ class MovingPartitionTest {
     @BeforeEach
     void leadOneJournalElsewhere() {
         node.broker.addNode(OTHER_NODE, 1234);
+        node.broker.otherFrontEnd = _ -> CompletableFuture.completedFuture(new byte[0]);
         node.broker.setLeader(ELSEWHERE, OTHER_NODE);
     }
 

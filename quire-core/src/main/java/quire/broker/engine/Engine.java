@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.model.codec.ByteReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -239,8 +240,8 @@ public final class Engine implements Broker {
     }
 
     @Override
-    public void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {
-        node.frontEndCalls.answerWith(frontEnd);
+    public void answerWith(int kind, Function<ByteReader, CompletableFuture<byte[]>> frontEnd) {
+        node.frontEndCalls.answerWith(kind, frontEnd);
     }
 
     private <T> CompletableFuture<T> onEngine(Consumer<CompletableFuture<T>> start) {

@@ -1,11 +1,13 @@
 package quire.broker.link;
 
+import quire.model.codec.ByteReader;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import quire.protocol.FrontEndMessage.Answer;
 import quire.protocol.FrontEndMessage.Question;
 import quire.spi.Inbox;
@@ -19,7 +21,7 @@ public final class FrontEndCalls implements NodeService {
     private final NodeMessenger messenger;
     private final LongSupplier metadataVersion;
     private final Executor engine;
-    private volatile @Nullable Function<byte[], CompletableFuture<byte[]>> answerer;
+    private final Map<Integer, Function<ByteReader, CompletableFuture<byte[]>>> answerers = new ConcurrentHashMap<>();
 
     public FrontEndCalls(NodeMessenger messenger, LongSupplier metadataVersion, Executor engine) {
         this.messenger = messenger;
@@ -28,8 +30,8 @@ public final class FrontEndCalls implements NodeService {
     }
 
     /** Any thread may call it. */
-    public void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {
-        answerer = frontEnd;
+    public void answerWith(int kind, Function<ByteReader, CompletableFuture<byte[]>> frontEnd) {
+        answerers.put(kind, frontEnd);
     }
 
     public void ask(int node, byte[] question, CompletableFuture<Optional<byte[]>> answer) {
@@ -46,13 +48,14 @@ public final class FrontEndCalls implements NodeService {
     }
 
     private void answer(int asker, Question question) {
-        var frontEnd = answerer;
+        var in = new ByteReader(question.body());
+        var frontEnd = question.body().length < Integer.BYTES ? null : answerers.get(in.int32());
         Answer declined = new Answer(question.id(), true, new byte[0]);
         if (frontEnd == null || metadataVersion.getAsLong() < question.version()) {
             messenger.send(asker, declined);
             return;
         }
-        frontEnd.apply(question.body())
+        frontEnd.apply(in)
                 .handle((body, failure) -> failure == null ? new Answer(question.id(), false, body) : declined)
                 .thenAcceptAsync(answer -> messenger.send(asker, answer), engine);
     }

@@ -55,6 +55,7 @@ public final class PartitionLocator {
     private final MetadataWaits sync;
     private final PendingLeaderships arrivals;
     private final RecentTakeovers takeovers;
+    private final OldLeaders oldLeaders;
     private final Caller caller;
     /** Of the names that it is asked about. */
     private final Namespace namespace;
@@ -77,18 +78,24 @@ public final class PartitionLocator {
     }
 
     public PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers omissions) {
+        this(broker, frontDoor, omissions, new OldLeaders(broker));
+    }
+
+    private PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers omissions, OldLeaders oldLeaders) {
         this(
                 broker,
                 frontDoor,
                 omissions,
                 new MetadataWaits(broker),
                 new PendingLeaderships(),
-                new RecentTakeovers(broker.nodeId(), () -> broker.cluster().topology(), System::nanoTime),
+                new RecentTakeovers(broker.nodeId(), () -> broker.cluster().topology(), node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC), System::nanoTime),
+ oldLeaders,
                 Caller.ANYONE,
                 Namespace.FULL,
                 null);
         broker.listen(arrivals);
         broker.listen(takeovers);
+        broker.listen(oldLeaders);
     }
 
     private PartitionLocator(
@@ -98,6 +105,7 @@ public final class PartitionLocator {
             MetadataWaits sync,
             PendingLeaderships arrivals,
             RecentTakeovers takeovers,
+            OldLeaders oldLeaders,
             Caller caller,
             Namespace namespace,
             @Nullable AclOperation operation) {
@@ -108,6 +116,7 @@ public final class PartitionLocator {
         this.sync = sync;
         this.arrivals = arrivals;
         this.takeovers = takeovers;
+        this.oldLeaders = oldLeaders;
         this.caller = caller;
         this.namespace = namespace;
     }
@@ -131,7 +140,7 @@ public final class PartitionLocator {
         AclOperation checked = viewer.mayDoAnything() ? null : doing;
         return viewer == caller && names.equals(namespace) && checked == operation
                 ? this
-                : new PartitionLocator(broker, frontDoor, omissions, sync, arrivals, takeovers, viewer, names, checked);
+                : new PartitionLocator(broker, frontDoor, omissions, sync, arrivals, takeovers, oldLeaders, viewer, names, checked);
     }
 
     public Caller caller() {
@@ -257,9 +266,10 @@ public final class PartitionLocator {
 
     /** Whether the partition is coming here from another node, or came so lately that its producers may still be following it. */
     public boolean hasJustArrived(Route route) {
-        if (takeovers.isRecent(route.journal())) {
-            return true;
-        }
+        return takeovers.isRecent(route.journal()) || hasJustMovedHere(route);
+    }
+
+    private boolean hasJustMovedHere(Route route) {
         return route.hasMoved()
                 && topology().journal(route.from()).leader() != broker.nodeId()
                 && broker.led(route.journal()) instanceof LedJournal journal
@@ -270,6 +280,14 @@ public final class PartitionLocator {
     public boolean isStillArriving(Route route) {
         return takeovers.isUnfinished(route.journal())
                 || !(broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route));
+    }
+
+    /** For a partition that {@link #hasJustArrived}. See {@link OldLeaders#whenAnswered}. */
+    public CompletableFuture<Void> whenOldLeaderHasAnswered(Topic topic, Route route) {
+        int source = hasJustMovedHere(route) ? topology().journal(route.from()).leader() : JournalRow.NOBODY;
+        return CompletableFuture.allOf(
+                oldLeaders.whenAnswered(takeovers.oldLeaderOf(route.journal()), topic.number()),
+                oldLeaders.whenAnswered(source, topic.number()));
     }
 
     private boolean isElectedTo(int journal) {

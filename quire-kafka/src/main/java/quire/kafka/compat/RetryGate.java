@@ -1,5 +1,7 @@
 package quire.kafka.compat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
@@ -11,7 +13,8 @@ import quire.kafka.cluster.PartitionLocator;
  *
  * <p>That client turns to a new leader as soon as any metadata names it, though a batch may still be on its way back from the old one,
  * refused. But after a refusal it pauses the partition, and then goes on from its oldest message. So the new leader refuses its batches
- * until it sees one begin where a refused one did. The other stock clients retry each batch by itself, so a refusal would only reorder them.
+ * until the old one has answered everything, and then until it sees one begin where a refused one did.
+ * The other stock clients retry each batch by itself, so a refusal would only reorder them.
  */
 public final class RetryGate {
     /** Half the client's usual pause. Any sooner, a batch with the same timestamp may have been sent before the refusal was read. */
@@ -25,16 +28,19 @@ public final class RetryGate {
     private static final class Refusals {
         final long firstNanos;
         final int leaderEpoch;
+        final CompletableFuture<Void> oldLeaderAnswered;
         long lastNanos;
         /** Of the message with which a retry is expected to begin, and when that was first refused. */
         long timestamp;
 
         long timestampNanos;
         boolean isOver;
-        /** The move wasn't done yet, so the old leader may still have been holding a batch. */
+        /** The old leader may still have been holding a batch. */
         boolean isEarly;
 
-        Refusals(int leaderEpoch, long timestamp, long nanos) {
+        Refusals(int leaderEpoch, long timestamp, long nanos, CompletableFuture<Void> oldLeaderAnswered) {
+            this.oldLeaderAnswered = oldLeaderAnswered;
+            isEarly = !oldLeaderAnswered.isDone();
             this.leaderEpoch = leaderEpoch;
             this.timestamp = timestamp;
             firstNanos = nanos;
@@ -51,17 +57,22 @@ public final class RetryGate {
     }
 
     /** For a partition whose move isn't done. However long that takes, the retry that counts is one of a later refusal. */
-    public boolean admitsEarly(long partitionId, int leaderEpoch) {
-        byPartition.remove(partitionId);
-        if (admits(partitionId, leaderEpoch, true, 0)) {
+    public boolean admitsEarly(long partitionId, int leaderEpoch, Supplier<CompletableFuture<Void>> oldLeader) {
+        if (byPartition.get(partitionId) instanceof Refusals earlier) {
+            earlier.isEarly = true;
+        }
+        if (admits(partitionId, leaderEpoch, true, 0, oldLeader)) {
             return true;
         }
         byPartition.lastEntry().getValue().isEarly = true;
         return false;
     }
 
-    /** @param timestamp of the batch's first message */
-    public boolean admits(long partitionId, int leaderEpoch, boolean hasJustArrived, long timestamp) {
+    /**
+     * @param timestamp of the batch's first message
+     * @param oldLeader asked at the first batch, when the client has stopped sending to it
+     */
+    public boolean admits(long partitionId, int leaderEpoch, boolean hasJustArrived, long timestamp, Supplier<CompletableFuture<Void>> oldLeader) {
         if (byPartition.isEmpty() && !hasJustArrived) {
             return true;
         }
@@ -71,14 +82,15 @@ public final class RetryGate {
         }
         Refusals refusals = byPartition.get(partitionId);
         // If it moves on between two journals here, the batches that were refused are still owed.
-        if (refusals != null && !refusals.isEarly && (refusals.leaderEpoch == leaderEpoch || !hasJustArrived)) {
-            refusals.isOver = refusals.isOver || isRetry(refusals, timestamp, now);
-            return refusals.isOver;
+        Refusals owed = refusals != null && (refusals.leaderEpoch == leaderEpoch || !hasJustArrived) ? refusals : null;
+        if (owed != null && !owed.isEarly) {
+            owed.isOver = owed.isOver || isRetry(owed, timestamp, now);
+            return owed.isOver;
         }
         if (refusals == null && (!hasJustArrived || byPartition.size() == MAX_KEPT)) {
             return true;
         }
-        byPartition.putLast(partitionId, new Refusals(leaderEpoch, timestamp, now));
+        byPartition.putLast(partitionId, new Refusals(leaderEpoch, timestamp, now, owed == null ? oldLeader.get() : owed.oldLeaderAnswered));
         return false;
     }
 

@@ -206,6 +206,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 && inbox.hasBulk(route.key(), route.onDisconnect() == OnDisconnect.CANCEL_FOR_CONSUMER);
     }
 
+    /** Whether it is reading, and has no whole request that waits to start. */
+    boolean hasStartedAll() {
+        return progress == Progress.NEEDS_BYTES && channel.config().isAutoRead();
+    }
+
+    long startedCount() {
+        return outbox.expectedCount();
+    }
+
+    long answeredCount() {
+        return outbox.answeredCount();
+    }
+
     Share share() {
         return share;
     }

@@ -116,6 +116,11 @@ public final class InFlightRequest {
         return () -> !own.isConnected();
     }
 
+    /** Of the whole connection. */
+    public RequestBacklog backlog() {
+        return new RequestBacklog(connection);
+    }
+
     /** Any thread may call this. */
     public RequestContext context() {
         Executor background = this::inBackground;

@@ -20,6 +20,7 @@ final class ResponseQueue {
     private final Runnable onDrained;
     private final Deque<InFlightRequest> exchanges = new ArrayDeque<>(2);
     private ReplyMemory memory;
+    private long expectedCount;
     private int finishedCount;
     private long encodedBytes;
     private long bytesInSocket;
@@ -51,6 +52,15 @@ final class ResponseQueue {
 
     void expect(InFlightRequest exchange) {
         exchanges.add(exchange);
+        expectedCount++;
+    }
+
+    long expectedCount() {
+        return expectedCount;
+    }
+
+    long answeredCount() {
+        return expectedCount - exchanges.size();
     }
 
     void finished(InFlightRequest exchange) {

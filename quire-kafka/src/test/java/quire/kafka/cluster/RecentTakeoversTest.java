@@ -1,5 +1,6 @@
 package quire.kafka.cluster;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.AfterEach;
@@ -16,8 +17,9 @@ class RecentTakeoversTest {
 
     private final InMemoryBroker broker = new InMemoryBroker(1234);
     private volatile long nanos;
+    private volatile CompletableFuture<Void> answered = CompletableFuture.completedFuture(null);
     private final RecentTakeovers takeovers =
-            new RecentTakeovers(InMemoryBroker.NODE, () -> broker.cluster().topology(), () -> nanos);
+            new RecentTakeovers(InMemoryBroker.NODE, () -> broker.cluster().topology(), _ -> answered, () -> nanos);
 
     @AfterEach
     void stop() {
@@ -31,6 +33,19 @@ class RecentTakeoversTest {
         assertThat(takeovers.isUnfinished(0)).isFalse();
         assertThat(takeovers.isRecent(0)).isTrue();
         nanos = RecentTakeovers.RECENT_NANOS;
+        assertThat(takeovers.isRecent(0)).isFalse();
+    }
+
+    @Test
+    void aTakeoverIsRecentUntilASecondAfterTheOldLeaderHasAnsweredItsProducers() {
+        answered = new CompletableFuture<>();
+        takeOverFrom(NodeCondition.HEALTHY);
+
+        nanos = 4 * RecentTakeovers.RECENT_NANOS;
+        assertThat(takeovers.oldLeaderOf(0)).isEqualTo(OLD_LEADER);
+        answered.complete(null);
+        assertThat(takeovers.isRecent(0)).isTrue();
+        nanos = 5 * RecentTakeovers.RECENT_NANOS;
         assertThat(takeovers.isRecent(0)).isFalse();
     }
 

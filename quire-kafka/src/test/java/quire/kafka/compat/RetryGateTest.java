@@ -1,10 +1,14 @@
 package quire.kafka.compat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class RetryGateTest {
+    private static final Supplier<CompletableFuture<Void>> ANSWERED = () -> CompletableFuture.completedFuture(null);
+
     private long nanos = -1_000_000_000;
     private final RetryGate gate = new RetryGate(() -> nanos);
     private int leaderEpoch = 1;
@@ -12,7 +16,7 @@ class RetryGateTest {
 
     private boolean admitsAfter(long millis, long timestamp) {
         nanos += millis * 1_000_000;
-        return gate.admits(7, leaderEpoch, hasJustArrived, timestamp);
+        return gate.admits(7, leaderEpoch, hasJustArrived, timestamp, ANSWERED);
     }
 
     @Test
@@ -81,7 +85,7 @@ class RetryGateTest {
     @Test
     void aGateThatIsFullRefusesNoMoreUntilItHasForgotten() {
         for (int id = 0; id < RetryGate.MAX_KEPT; id++) {
-            gate.admits(100 + id, 1, true, 10);
+            gate.admits(100 + id, 1, true, 10, ANSWERED);
         }
 
         assertThat(admitsAfter(0, 10)).isTrue();

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.model.codec.ByteWriter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,11 +9,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FrontEndCallTest extends OneJournalStory {
+    private static final int KIND = 7;
     private static final byte[] QUESTION = {1, 2, 3};
 
     @BeforeEach
     void echo() {
-        b.broker().answerWith(question -> completedFuture(question));
+        b.broker().answerWith(KIND, question -> completedFuture(question.bytes()));
     }
 
     @Test
@@ -37,6 +39,6 @@ class FrontEndCallTest extends OneJournalStory {
     }
 
     private Optional<byte[]> ask() {
-        return cluster.await(a.broker().askFrontEnd(b.id(), QUESTION));
+        return cluster.await(a.broker().askFrontEnd(b.id(), new ByteWriter().int32(KIND).bytes(QUESTION).toArray()));
     }
 }

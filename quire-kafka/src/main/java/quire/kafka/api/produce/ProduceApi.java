@@ -1,5 +1,6 @@
 package quire.kafka.api.produce;
 
+import quire.kafka.cluster.OldLeaders;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
@@ -27,13 +28,15 @@ public final class ProduceApi implements Endpoint {
     private final PartitionLocator directory;
     private final ProducerSession session;
 
-    private ProduceApi(PartitionLocator directory, Resends.Room room) {
+    private ProduceApi(PartitionLocator directory, Resends.Room room, GatedWriters gated) {
         this.directory = directory;
-        session = new ProducerSession(room);
+        session = new ProducerSession(room, gated);
     }
 
     public static ApiSpec spec(PartitionLocator directory) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
+        var gated = new GatedWriters();
+        directory.broker().answerWith(OldLeaders.KIND, gated::answer);
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")
@@ -41,7 +44,7 @@ public final class ProduceApi implements Endpoint {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
                 (_, caller) ->
-                        new ProduceApi(directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant())));
+                        new ProduceApi(directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated));
     }
 
     @Override
@@ -60,7 +63,7 @@ public final class ProduceApi implements Endpoint {
 
     @Override
     public void closed() {
-        session.resends.close();
+        session.close();
     }
 
     private ProduceCall prepare(InFlightRequest exchange, ByteBuffer body) {

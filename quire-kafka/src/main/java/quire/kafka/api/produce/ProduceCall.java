@@ -1,5 +1,6 @@
 package quire.kafka.api.produce;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -305,13 +306,15 @@ final class ProduceCall {
         if (!wantsReply || batch.producerId() >= 0 || !write.client.rewindsAfterRefusal()) {
             return false;
         }
+        session.noteGatedWrite(exchange, topic.number());
         Route route = directory.catalog().routeOf(topic, write.partition.index());
         int epoch =
                 route.clientEpoch(directory.topology().journal(route.journal()).epoch());
         boolean hasJustArrived = directory.hasJustArrived(route);
+        Supplier<CompletableFuture<Void>> oldLeader = () -> directory.whenOldLeaderHasAnswered(topic, route);
         return hasJustArrived && directory.isStillArriving(route)
-                ? !session.gate.admitsEarly(route.partitionId(), epoch)
-                : !session.gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp());
+                ? !session.gate.admitsEarly(route.partitionId(), epoch, oldLeader)
+                : !session.gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);
     }
 
     private void holdOthersBack() {

@@ -1,5 +1,8 @@
 package quire.kafka.api.produce;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import quire.kafka.cluster.OldLeaders;
+import quire.kafka.net.RequestBacklog;
 import org.jspecify.annotations.Nullable;
 import quire.broker.ProducerConnection;
 import quire.broker.Resends;
@@ -10,15 +13,46 @@ import quire.kafka.net.InFlightRequest;
 
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {
+    private static final int MAX_GATED_TOPICS = 1024;
+
     final Resends<PartitionRef> resends;
     final RetryGate gate = new RetryGate(System::nanoTime);
 
+    private final GatedWriters gated;
+    private final LongLinkedOpenHashSet gatedTopics = new LongLinkedOpenHashSet(0);
+    private @Nullable RequestBacklog backlog;
     private @Nullable ProducerConnection connection;
     private int unanswered;
     private boolean overlaps;
 
-    ProducerSession(Resends.Room room) {
+    ProducerSession(Resends.Room room, GatedWriters gated) {
         resends = new Resends<>(System::nanoTime, room);
+        this.gated = gated;
+    }
+
+    /** From now on, the topic's next leader waits for this connection's answers. */
+    void noteGatedWrite(InFlightRequest exchange, long topic) {
+        if (exchange.isAbandoned() || !gatedTopics.addAndMoveToLast(topic)) {
+            return;
+        }
+        if (backlog == null) {
+            backlog = exchange.backlog();
+            gated.add(OldLeaders.ANY_TOPIC, backlog);
+        }
+        gated.add(topic, backlog);
+        if (gatedTopics.size() > MAX_GATED_TOPICS) {
+            gated.remove(gatedTopics.removeFirstLong(), backlog);
+        }
+    }
+
+    void close() {
+        resends.close();
+        if (backlog instanceof RequestBacklog own) {
+            gated.remove(OldLeaders.ANY_TOPIC, own);
+            while (!gatedTopics.isEmpty()) {
+                gated.remove(gatedTopics.removeFirstLong(), own);
+            }
+        }
     }
 
     void started() {

@@ -1,0 +1,41 @@
+package quire.kafka.api.produce;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import quire.kafka.cluster.OldLeaders;
+import quire.kafka.net.RequestBacklog;
+import quire.model.codec.ByteReader;
+
+/** The connections here whose clients would meet a {@link quire.kafka.compat.RetryGate} at a new leader. It answers {@link OldLeaders}. */
+final class GatedWriters {
+    /** Each is under {@link OldLeaders#ANY_TOPIC} too. */
+    private final Map<Long, Set<RequestBacklog>> byTopic = new HashMap<>();
+
+    synchronized void add(long topic, RequestBacklog writer) {
+        byTopic.computeIfAbsent(topic, _ -> new HashSet<>()).add(writer);
+    }
+
+    synchronized void remove(long topic, RequestBacklog writer) {
+        byTopic.computeIfPresent(topic, (_, writers) -> writers.remove(writer) && writers.isEmpty() ? null : writers);
+    }
+
+    private synchronized List<RequestBacklog> of(long topic) {
+        return List.copyOf(byTopic.getOrDefault(topic, Set.of()));
+    }
+
+    CompletableFuture<byte[]> answer(ByteReader question) {
+        var answer = new CompletableFuture<byte[]>().orTimeout(OldLeaders.DEMOTED_MILLIS, TimeUnit.MILLISECONDS);
+        // There may be too many to visit on the engine's thread.
+        var _ = CompletableFuture.supplyAsync(() -> of(question.int64()).stream()
+                        .map(writer -> writer.whenAnswered(answer::isDone))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(CompletableFuture::allOf)
+                .thenRun(() -> answer.complete(new byte[0]));
+        return answer;
+    }
+}
