@@ -1,9 +1,9 @@
 package quire.broker;
 
-import quire.model.codec.ByteReader;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import quire.model.codec.ByteReader;
 
 /** Carries questions between nodes' front ends. One role of the {@link Broker}. */
 public interface FrontEndPeers extends ClusterView {

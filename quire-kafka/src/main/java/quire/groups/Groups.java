@@ -54,8 +54,12 @@ public final class Groups implements AutoCloseable {
         var listings = new ShardListings(broker, coordinator);
 
         var shares = ListingShares.watch(broker, omissions, nanoClock);
-        broker.answerWith(ListingShares.KIND, in -> CompletableFuture.completedFuture(in).thenApplyAsync(shares::answer, coordinator.worker()));
-        broker.answerWith(ShardListings.KIND, in -> CompletableFuture.completedFuture(in).thenComposeAsync(listings::answer, coordinator.worker()));
+        broker.answerWith(
+                ListingShares.KIND,
+                in -> CompletableFuture.completedFuture(in).thenApplyAsync(shares::answer, coordinator.worker()));
+        broker.answerWith(
+                ShardListings.KIND,
+                in -> CompletableFuture.completedFuture(in).thenComposeAsync(listings::answer, coordinator.worker()));
         var commits = new OffsetCommitApi(broker, coordinator);
         specs = Stream.of(
                         List.of(

@@ -49,7 +49,8 @@ class HandBackOrderTest {
         newLeader.broker.otherFrontEnd = oldLeader.broker.ownFrontEnd;
         var topology = newLeader.broker.cluster().topology();
         newLeader.broker.change(new Change.PutJournal(topology.journal(0)
-                .withInSync(topology.nodes().values().stream().map(NodeInfo::member).toList())));
+                .withInSync(
+                        topology.nodes().values().stream().map(NodeInfo::member).toList())));
         newLeader.broker.setLeader(0, OTHER_NODE);
     }
 
@@ -80,10 +81,14 @@ class HandBackOrderTest {
     @Test
     void theOldLeaderAnswersItsSuccessorOnceItHasAnsweredItsProducers() {
         var answered = new CompletableFuture<byte[]>();
-        newLeader.broker.otherFrontEnd = question -> oldLeader.broker.ownFrontEnd.apply(question).thenApply(answer -> {
-            answered.complete(answer);
-            return answer;
-        });
+        newLeader.broker.otherFrontEnd = question -> oldLeader
+                .broker
+                .ownFrontEnd
+                .apply(question)
+                .thenApply(answer -> {
+                    answered.complete(answer);
+                    return answer;
+                });
         leaveFirstMessageBehindASlowFlush(true);
         newLeader.broker.setLeader(0, InMemoryBroker.NODE);
         assertThat(isStored(2)).isFalse();
@@ -95,7 +100,9 @@ class HandBackOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Writes must resume, so the new leader gives up waiting", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Writes must resume, so the new leader gives up waiting",
+            withExceptions = AssertionError.class)
     void nothingOvertakesABatchHoweverLongTheOldLeaderKeepsIt() {
         leaveFirstMessageBehindASlowFlush(false);
         NodeInfo old = newLeader.broker.cluster().topology().nodes().lastEntry().getValue();
@@ -110,7 +117,9 @@ class HandBackOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The gate opens at a retry, though a later refusal is unsent", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "The gate opens at a retry, though a later refusal is unsent",
+            withExceptions = AssertionError.class)
     void nothingOvertakesABatchWhoseRefusalWaitsBehindTheNewLeadersFlush() throws InterruptedException {
         newLeader.broker.otherFrontEnd = _ -> CompletableFuture.completedFuture(new byte[0]);
         newLeader.broker.elect(0);
@@ -157,7 +166,8 @@ class HandBackOrderTest {
 
     private static RawClient librdkafka(TestServer node) {
         var client = new RawClient(node.port);
-        client.send(new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), 3);
+        client.send(
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), 3);
         client.receive(ApiVersionsResponseData.class);
         return client;
     }

@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import quire.model.codec.ByteReader;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +37,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.RequestCancellation;
+import quire.model.codec.ByteReader;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Address;

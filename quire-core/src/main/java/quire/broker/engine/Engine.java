@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.model.codec.ByteReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +25,7 @@ import quire.broker.metadata.TopicDeletions;
 import quire.broker.write.ProducedBatch;
 import quire.model.Message;
 import quire.model.RequestCancellation;
+import quire.model.codec.ByteReader;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;

@@ -1,13 +1,13 @@
 package quire.broker.link;
 
-import quire.model.codec.ByteReader;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import quire.model.codec.ByteReader;
 import quire.protocol.FrontEndMessage.Answer;
 import quire.protocol.FrontEndMessage.Question;
 import quire.spi.Inbox;

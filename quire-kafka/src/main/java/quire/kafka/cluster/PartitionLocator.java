@@ -88,8 +88,12 @@ public final class PartitionLocator {
                 omissions,
                 new MetadataWaits(broker),
                 new PendingLeaderships(),
-                new RecentTakeovers(broker.nodeId(), () -> broker.cluster().topology(), node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC), System::nanoTime),
- oldLeaders,
+                new RecentTakeovers(
+                        broker.nodeId(),
+                        () -> broker.cluster().topology(),
+                        node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC),
+                        System::nanoTime),
+                oldLeaders,
                 Caller.ANYONE,
                 Namespace.FULL,
                 null);
@@ -140,7 +144,8 @@ public final class PartitionLocator {
         AclOperation checked = viewer.mayDoAnything() ? null : doing;
         return viewer == caller && names.equals(namespace) && checked == operation
                 ? this
-                : new PartitionLocator(broker, frontDoor, omissions, sync, arrivals, takeovers, oldLeaders, viewer, names, checked);
+                : new PartitionLocator(
+                        broker, frontDoor, omissions, sync, arrivals, takeovers, oldLeaders, viewer, names, checked);
     }
 
     public Caller caller() {

@@ -1,10 +1,10 @@
 package quire.kafka.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.broker.Broker;
@@ -24,7 +24,8 @@ final class RecentTakeovers implements Broker.Listener {
      * @param lagNanos for how long after this node serves the old leader may go on holding batches
      * @param answeredNanos when the old leader had answered what it was sent before this node served
      */
-    private record Takeover(int from, boolean isServed, long sinceNanos, long lagNanos, CompletableFuture<Long> answeredNanos) {}
+    private record Takeover(
+            int from, boolean isServed, long sinceNanos, long lagNanos, CompletableFuture<Long> answeredNanos) {}
 
     private final int self;
     private final Supplier<Topology> topology;
@@ -33,7 +34,11 @@ final class RecentTakeovers implements Broker.Listener {
     private final Map<Integer, Takeover> byJournal = new ConcurrentHashMap<>();
     private Topology before = Topology.EMPTY;
 
-    RecentTakeovers(int self, Supplier<Topology> topology, IntFunction<CompletableFuture<Void>> whenAnswered, LongSupplier nanos) {
+    RecentTakeovers(
+            int self,
+            Supplier<Topology> topology,
+            IntFunction<CompletableFuture<Void>> whenAnswered,
+            LongSupplier nanos) {
         this.whenAnswered = whenAnswered;
         this.self = self;
         this.topology = topology;
@@ -50,7 +55,9 @@ final class RecentTakeovers implements Broker.Listener {
 
     /** {@link JournalRow#NOBODY} unless the takeover is recent. Any thread may call it. */
     int oldLeaderOf(int journal) {
-        return isRecent(journal) && byJournal.get(journal) instanceof Takeover takeover ? takeover.from() : JournalRow.NOBODY;
+        return isRecent(journal) && byJournal.get(journal) instanceof Takeover takeover
+                ? takeover.from()
+                : JournalRow.NOBODY;
     }
 
     /** Whether the old leader may have batches that it has yet to refuse. Any thread may call it. */
@@ -77,7 +84,14 @@ final class RecentTakeovers implements Broker.Listener {
                     && now.isRunning(old)) {
                 // A node that is short of CPU may first be noticed by its writes.
                 boolean isSlow = now.conditionOf(old.node()).isSlowReplica();
-                byJournal.put(id, new Takeover(old.node(), false, nanos.getAsLong(), isSlow ? SLOW_NODES_NANOS : 0, new CompletableFuture<>()));
+                byJournal.put(
+                        id,
+                        new Takeover(
+                                old.node(),
+                                false,
+                                nanos.getAsLong(),
+                                isSlow ? SLOW_NODES_NANOS : 0,
+                                new CompletableFuture<>()));
             } else {
                 byJournal.remove(id);
             }

@@ -1,11 +1,11 @@
 package quire.kafka.compat;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import quire.kafka.cluster.PartitionLocator;
 
 /**
@@ -72,7 +72,12 @@ public final class RetryGate {
      * @param timestamp of the batch's first message
      * @param oldLeader asked at the first batch, when the client has stopped sending to it
      */
-    public boolean admits(long partitionId, int leaderEpoch, boolean hasJustArrived, long timestamp, Supplier<CompletableFuture<Void>> oldLeader) {
+    public boolean admits(
+            long partitionId,
+            int leaderEpoch,
+            boolean hasJustArrived,
+            long timestamp,
+            Supplier<CompletableFuture<Void>> oldLeader) {
         if (byPartition.isEmpty() && !hasJustArrived) {
             return true;
         }
@@ -90,7 +95,9 @@ public final class RetryGate {
         if (refusals == null && (!hasJustArrived || byPartition.size() == MAX_KEPT)) {
             return true;
         }
-        byPartition.putLast(partitionId, new Refusals(leaderEpoch, timestamp, now, owed == null ? oldLeader.get() : owed.oldLeaderAnswered));
+        byPartition.putLast(
+                partitionId,
+                new Refusals(leaderEpoch, timestamp, now, owed == null ? oldLeader.get() : owed.oldLeaderAnswered));
         return false;
     }
 

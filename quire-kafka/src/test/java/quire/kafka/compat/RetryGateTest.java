@@ -1,9 +1,9 @@
 package quire.kafka.compat;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RetryGateTest {

@@ -1,12 +1,12 @@
 package quire.simulator.scenarios;
 
-import quire.model.codec.ByteWriter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quire.model.codec.ByteWriter;
 
 class FrontEndCallTest extends OneJournalStory {
     private static final int KIND = 7;
@@ -39,6 +39,8 @@ class FrontEndCallTest extends OneJournalStory {
     }
 
     private Optional<byte[]> ask() {
-        return cluster.await(a.broker().askFrontEnd(b.id(), new ByteWriter().int32(KIND).bytes(QUESTION).toArray()));
+        return cluster.await(a.broker()
+                .askFrontEnd(
+                        b.id(), new ByteWriter().int32(KIND).bytes(QUESTION).toArray()));
     }
 }

@@ -1,12 +1,12 @@
 package quire.kafka.api.produce;
 
-import quire.kafka.cluster.OldLeaders;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.broker.Resends;
+import quire.kafka.cluster.OldLeaders;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.compat.RefusalMemory;
 import quire.kafka.net.Endpoint;
@@ -43,8 +43,8 @@ public final class ProduceApi implements Endpoint {
                         .and(NameFields.Kind.TEXT, "responses.partitionResponses.recordErrors.batchIndexErrorMessage"),
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
-                (_, caller) ->
-                        new ProduceApi(directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated));
+                (_, caller) -> new ProduceApi(
+                        directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated));
     }
 
     @Override

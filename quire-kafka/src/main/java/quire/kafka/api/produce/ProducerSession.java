@@ -1,15 +1,15 @@
 package quire.kafka.api.produce;
 
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import quire.kafka.cluster.OldLeaders;
-import quire.kafka.net.RequestBacklog;
 import org.jspecify.annotations.Nullable;
 import quire.broker.ProducerConnection;
 import quire.broker.Resends;
+import quire.kafka.cluster.OldLeaders;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.compat.RetryGate;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.RequestBacklog;
 
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {
