@@ -115,8 +115,11 @@ def failover_times(cluster, survey, victim, time_of_day):
         return cluster.logged_after(time_of_day, pattern, cluster.nodes())[0]
 
     led = [journal["id"] for journal in survey["journals"] if journal["leader"] == victim]
+    loaded = [ms for id in led
+              for ms in cluster.logged_after(time_of_day, f"Loaded the groups of journal {id}:", cluster.nodes())[:1]]
     return {"until it is known to be down, ms": first(f"Node {victim} is down"),
-            "until new leaders serve, ms": max((first(f"Took over journal {id} ") for id in led), default=0)}
+            "until new leaders serve, ms": max((first(f"Took over journal {id} ") for id in led), default=0),
+            **({"until its groups are loaded, ms": max(loaded)} if loaded else {})}
 
 
 def kill(cluster, load, options, controller=False):
@@ -130,9 +133,9 @@ def kill(cluster, load, options, controller=False):
         await_commits(cluster, before, victim)
         load.await_caught_up(not_before=began + 1.5)
         figures = {"node": victim, "stall, ms": load.stall_ms(began)} | bystander.stop()
-        figures |= failover_times(cluster, before, victim, time_of_day)
         down = cluster.survey(witness)
-        figures |= restart(cluster, load, victim)
+        returning = restart(cluster, load, victim)
+        figures |= failover_times(cluster, before, victim, time_of_day) | returning
         after = cluster.survey(witness)
 
         def grew(counter, survey):

@@ -35,10 +35,8 @@ import quire.bench.wire.RequestSender;
  * offsets topic confirmed no commit, which tells something only if each has many groups.
  */
 final class GroupCommits extends SideLoad {
-    private static final int FEWEST_CLIENTS = 32;
-
-    /** A connection's requests are served one by one, so more would measure only their own queue. */
-    private static final int GROUPS_PER_CLIENT = 400;
+    /** They only look for coordinators, which would connect each shard's own client to every node. */
+    private static final int FINDERS = 32;
 
     private final List<Group> groups;
     private final long intervalNanos;
@@ -47,14 +45,8 @@ final class GroupCommits extends SideLoad {
     GroupCommits(SideLoads shared, int count, Duration interval) {
         super(shared);
         intervalNanos = interval.toNanos();
-        int clients = Math.max(FEWEST_CLIENTS, count / GROUPS_PER_CLIENT);
-        List<RequestSender> callers =
-                Stream.generate(shared::newCaller).limit(clients).toList();
-        groups = IntStream.range(0, count)
-                .mapToObj(number -> new Group(number, callers.get(number % clients)))
-                .toList();
         // The first request makes a new cluster create its offsets topic, which is no part of a commit's wait.
-        groups.getFirst().readBack();
+        shared.cluster.coordinatorOf(idOf(0));
         var offsetsTopic = shared.cluster
                 .metadata(List.of(Topic.GROUP_METADATA_TOPIC_NAME))
                 .topics()
@@ -63,6 +55,26 @@ final class GroupCommits extends SideLoad {
         long[] byShard = new long[Math.max(1, offsetsTopic.partitions().size())];
         Arrays.fill(byShard, System.nanoTime());
         lastCommitNanos = new AtomicLongArray(byShard);
+        // A connection's requests are served one by one, so one that waits for its shard to load would hold up other
+        // shards'.
+        List<RequestSender> callers = newCallers(byShard.length);
+        List<RequestSender> finders = newCallers(FINDERS);
+        groups = IntStream.range(0, count)
+                .mapToObj(number -> new Group(number, callers, finders.get(number % FINDERS)))
+                .toList();
+        groups.getFirst().readBack();
+    }
+
+    private List<RequestSender> newCallers(int count) {
+        return Stream.generate(shared::newCaller).limit(count).toList();
+    }
+
+    private Cluster.Topic topicOf(int group) {
+        return shared.layout.topic(group % shared.layout.tenants());
+    }
+
+    private String idOf(int group) {
+        return topicOf(group).name() + "-group" + group;
     }
 
     @Override
@@ -88,14 +100,18 @@ final class GroupCommits extends SideLoad {
         private final String id;
         private final Cluster.Topic topic;
         private final List<Integer> partitions;
+        private final int shard;
         private final RequestSender caller;
+        private final RequestSender finder;
         private @Nullable InetSocketAddress coordinator;
         private long committed = -1;
 
-        Group(int number, RequestSender caller) {
-            this.caller = caller;
-            topic = shared.layout.topic(number % shared.layout.tenants());
-            id = topic.name() + "-group" + number;
+        Group(int number, List<RequestSender> callersByShard, RequestSender finder) {
+            this.finder = finder;
+            topic = topicOf(number);
+            id = idOf(number);
+            shard = Utils.abs(id.hashCode()) % callersByShard.size();
+            caller = callersByShard.get(shard);
             partitions = IntStream.range(0, topic.partitions()).boxed().toList();
         }
 
@@ -134,14 +150,13 @@ final class GroupCommits extends SideLoad {
                     .filter(response -> response.topics().getFirst().partitions().stream()
                             .allMatch(answer -> ErrorCodes.succeeded(answer.errorCode(), "commit for " + id))));
             committed++;
-            int shard = Utils.abs(id.hashCode()) % lastCommitNanos.length();
             noteMillisSince("longestShardGapMs", lastCommitNanos.getAndSet(shard, System.nanoTime()));
         }
 
         private <T> T retry(Function<InetSocketAddress, Optional<T>> attempt) {
             while (true) {
                 if (coordinator == null) {
-                    coordinator = shared.cluster.coordinatorOf(id, caller);
+                    coordinator = shared.cluster.coordinatorOf(id, finder);
                 }
                 Optional<T> answer = attempt.apply(coordinator);
                 if (answer.isPresent()) {
