@@ -25,6 +25,16 @@ theirs at the same moment, since they fill up, start and reach the hour together
 
 I also considered merging the old file's frames on the storage thread, which would cost the engine nothing. It needs a sound old file, and decodes every state as well as encoding it.
 
+## What the last runs left open
+
+- **A stock Java producer got no metadata for 60 s** after the controller was killed at five million. Its exception had no error of the topic's as a cause. The same kill passed at 1 and 1.6 million. My guess, untested: the producer knew only two nodes,
+  lost both connections, and went back to its bootstrap list, which empties its cache. Its `send` then blocked one of the generator's loops, whose unread replies and half-sent requests held the nodes' memory, so that the answer couldn't come.
+  Thread dumps of the generator, and `quire_client_paused_connections`, would tell.
+- **The restarted node was demoted** 8 s after it had registered, as unable to exchange data. It was probably still hosting its replicas, a large one in every tick.
+- **A million partitions sustain about 0.75 of a thousand's rate** on 30 nodes. Quiet writes' p99 was 27 to 46 ms from 250,000 to 490,000 msgs/s, against 16 to 21, so it meets the limit of 50 sooner. I haven't profiled that.
+  On three nodes, drafting checkpoints took 14% of the engine while every write went to another partition, two thirds of it for the bills.
+- **Seven of 100 nodes were fenced at once**, and were back within 0.3 s. They shared 26 cores.
+
 ## Not done
 
 - **200 bytes for a written partition.** `Partition` is 120, its place in the map 24, its row in the bills 56, and an idempotent producer's row about 125 for a day. A tenant adds about 2 KB on a controller that holds it, in the
