@@ -16,3 +16,5 @@ On a shared machine, a bucket had raised the quiet acknowledgements' p99 from 6.
 
 **The ceiling is unexplained.** With two cores a node, `benchmarks/bucket ceiling --cases standard --node-cores 2` gave 140,000 messages a second, against 579,000 without a bucket, in one run each.
 The ramp passes that rate in its eighth second, so a cold cluster that fell behind is one guess. It wasn't tested.
+Another part: on two cores the launcher turns off the optimising compiler, which alone uses the processor's hash instructions. In a loop of its own, SHA-256 then took
+7.5 µs a KB instead of 0.7, and MD5 2.5 instead of 1.4. That is as much again as all the rest of a message costs at 579,000 a second on six cores.
