@@ -20,12 +20,16 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [front-end-memory](decisions/front-end-memory.md): whom the front end pauses when memory runs short
 - [group-log-compaction](decisions/group-log-compaction.md): keeping the groups' log short without compacted topics
 - [group-shard-count](decisions/group-shard-count.md): 61 shards, not 64
+- [group-shards-and-their-journals](decisions/group-shards-and-their-journals.md): 1,021 shards that cost nothing until used, and a group journal for each node that the cluster has at its first group
 - [group-time](decisions/group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
+- [hours-of-bills-go-to-a-topic](decisions/hours-of-bills-go-to-a-topic.md): A year of hourly bills fits no heap, so closed hours are archived in an ordinary topic. Stored bytes count where they lie
 - [kafkajs-and-lost-nodes](decisions/kafkajs-and-lost-nodes.md): why settings alone don't get kafkajs past a frozen node
 - [listing-groups](decisions/listing-groups.md): why a listing missed groups during handovers, why the cure made it wait out every restart, and why nodes now look twice
 - [producers-that-start-anywhere](decisions/producers-that-start-anywhere.md): when a producer needn't start at sequence 0
 - [queues](decisions/queues.md): Share groups keep their state beside the messages; how locks, limits, delays and late orders work, and the first timings
 - [quiet-commits-wait-only-if-they-could-undo](decisions/quiet-commits-wait-only-if-they-could-undo.md): A quiet commit waits only if it could undo something
+- [quotas-for-the-whole-cluster](decisions/quotas-for-the-whole-cluster.md): A keeper gives each node a share of a rate and has excess repaid; nodes announce groups as a tenant nears its limit
+- [reading-from-followers](decisions/reading-from-followers.md): A follower catches up to a point that its leader has confirmed before it looks, and refers consumers back instead of refusing
 - [refusing-a-listing](decisions/refusing-a-listing.md): how a stale node says "I don't know"
 - [request-order](decisions/request-order.md): which of a connection's requests may run together
 - [stored-bytes-for-the-cluster](decisions/stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
@@ -33,6 +37,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [tenant-isolation](decisions/tenant-isolation.md): keeping tenants apart on every API
 - [tenants-namespaces](decisions/tenants-namespaces.md): How each tenant gets a namespace of its own, and what that costs
 - [tenants-run-their-own-access](decisions/tenants-run-their-own-access.md): Owners, restricted logins and ACLs, judged on each request by intersecting bit sets
+- [the-console-acts-as-its-user](decisions/the-console-acts-as-its-user.md): Details and changes go through the Kafka port with the user's login. Lists and lag metrics join what each node leads
+- [the-coordinator-of-transactions](decisions/the-coordinator-of-transactions.md): Requests are judged again after each conditional entry, and pending offsets are ordinary records beside Kafka's library
 - [topic-settings-that-quire-satisfies](decisions/topic-settings-that-quire-satisfies.md): fewer replicas, Kafka's file settings, and rewriting batches without losing their retries
 - [turns-in-a-fetch](decisions/turns-in-a-fetch.md): a backlog starved beside a partition with fresh data
 - [usage-lives-in-journals](decisions/usage-lives-in-journals.md): Usage lives in the journals
@@ -47,6 +53,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [bounding-strangers](decisions/bounding-strangers.md): one guard for four ports, and a TLS record that held an event loop for a quarter of a second
 - [checking-credentials](decisions/checking-credentials.md): operators fail closed, certificates fail to the old ones
 - [group-limits](decisions/group-limits.md): quotas, a budget and fair turns for groups, and holding their state once
+- [ids-that-count-no-neighbours](decisions/ids-that-count-no-neighbours.md): topic ids are random, producer ids rise with time, and made-up salts have both shapes
 - [messages-of-8-mib](decisions/messages-of-8-mib.md): reads reserve by a topic's highest limit; quiet neighbours still miss their p99
 - [screening-requests](decisions/screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
 - [shares-of-the-front-end](decisions/shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
@@ -95,16 +102,19 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Storage
 
 - [a-restore-is-an-accepted-loss](decisions/a-restore-is-an-accepted-loss.md): each journal loads its own manifest, and the audit finds the routes
+- [aborts-without-an-annex](decisions/aborts-without-an-annex.md): a partition lists its newest and longest aborts, and scans for the rest; no annex, and no stored fence
 - [compaction](decisions/compaction.md): compaction writes a copy through the journal, and lists it as a piece with a negative number
 - [erasing-deleted-topics](decisions/erasing-deleted-topics.md): a deadline for a deleted topic's messages to leave the disks
 - [finding-dead-bytes](decisions/finding-dead-bytes.md): knowing how live a file is without scanning partitions
 - [index-runs-or-rocksdb](decisions/index-runs-or-rocksdb.md): why the index is our own
+- [millions-of-partitions](decisions/millions-of-partitions.md): What stopped a node for seconds at millions of partitions: whole checkpoints, starting, and passes that all journals make at once
 - [objects-in-the-bucket](decisions/objects-in-the-bucket.md): one row type for directories, block tables and the map, and checksums that cover the place
 - [one-log-per-node](decisions/one-log-per-node.md): one flush for all of a node's journals
 - [opening-earlier-releases-data](decisions/opening-earlier-releases-data.md): Old states and entries are converted as they are read, and one new checkpoint ends the upgrade
 - [pacing-backlog-reads](decisions/pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel
 - [padded-flushes](decisions/padded-flushes.md): growing, padding or reusing files, and direct I/O
 - [reading-from-the-bucket](decisions/reading-from-the-bucket.md): reads run apart from their fetches, and caches hold decoded nodes in the heap
+- [restoring-from-backups-of-different-moments](decisions/restoring-from-backups-of-different-moments.md): backups wait for the copies that they name, each states how complete it is, and an operator takes over the old prefix
 - [reusing-segments](decisions/reusing-segments.md): what even traffic really cost, and reuse and direct I/O in thirty nodes
 - [sharing-the-last-of-a-disk](decisions/sharing-the-last-of-a-disk.md): who is refused first as the disks fill
 - [state-machines-on-a-journal](decisions/state-machines-on-a-journal.md): A feature brings its own kinds of entry and a numbered section, and producers prove it
@@ -129,6 +139,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [changing-the-controllers](decisions/changing-the-controllers.md): rosters, tickets and vouchers; full disks and torn writes under a voter
 - [controller-transport](decisions/controller-transport.md): Ratis over plain sockets, and how a lost leader is noticed
 - [controller-vote-gate](decisions/controller-vote-gate.md): a controller may not trust its own disk
+- [floors-go-to-replicas](decisions/floors-go-to-replicas.md): Why nodes' copies of the metadata may differ in their floors, and how the catalog left the controller's thread
 - [metadata-that-goes-back](decisions/metadata-that-goes-back.md): noticing it, and never using an id twice even when nobody does
 - [one-judgement-of-health](decisions/one-judgement-of-health.md): nodes measure, one table compares them, and the verdict is in the node's row
 - [reusing-a-topic-name](decisions/reusing-a-topic-name.md): when a deleted topic's name may be given out again
@@ -145,6 +156,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Threads and CPU
 
+- [a-loop-for-hot-links](decisions/a-loop-for-hot-links.md): hot connections leave the engine's thread when it is full; hot entries gather when CPU is short
 - [a-window-that-sizes-itself](decisions/a-window-that-sizes-itself.md): how much one tenant may have uncommitted
 - [backlogs-and-the-event-loop](decisions/backlogs-and-the-event-loop.md): why a replay delayed its neighbours
 - [cheaper-background-work](decisions/cheaper-background-work.md): searches of the index, shared confirmations, shorter checkpoints and fewer surveys
@@ -154,6 +166,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [less-inlining](decisions/less-inlining.md): so that a new node spends its CPU on clients, not on compiling
 - [one-engine-thread](decisions/one-engine-thread.md): one thread for all of a node's journals
 - [pacing-bulk-bytes](decisions/pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
+- [shortening-the-tail](decisions/shortening-the-tail.md): long turns were traced to checkpoints, shedding and the kernel's scheduler; each is now spread out or asked to wait
 - [working-in-rounds](decisions/working-in-rounds.md): a busy node flushes once in 0.9 ms, and whole client loops move onto the engine's thread while it has time
 
 ## Experiments
@@ -170,11 +183,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [figures-for-moving-partitions](experiments/figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
 - [idle-tenants](experiments/idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
 - [journals-per-node](experiments/journals-per-node.md): leading 3, 10 or 30
+- [many-groups-producers-and-monitors](experiments/many-groups-producers-and-monitors.md): 30,000 committing groups through kills, millions of passing producers, and a monitor of every partition
 - [recorded-check-of-the-bucket-queues-and-compaction](experiments/recorded-check-of-the-bucket-queues-and-compaction.md): the new features under faults in one cluster, judged from outside: what held, what broke, and what wasn't tested
 - [runs-for-rates](experiments/runs-for-rates.md): each run behind the published rates, on one machine and on thirty
 - [runs-for-restarts](experiments/runs-for-restarts.md): each run behind the published stalls: kills, pauses, cuts, rolling restarts and resizing
+- [runs-for-storage](experiments/runs-for-storage.md): disk use, recovery, backlogs, rebuilds and full disks, with every run
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
+- [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
@@ -182,6 +198,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Other entries
 
 - [cost-with-rounds](experiments/cost-with-rounds.md): CPU and delays with commit rounds, in three alternated runs
+
+### Replication and health
+
+- [operations-on-thirty-nodes](experiments/operations-on-thirty-nodes.md): what clients see through the front door, at half the sustained rate
 
 ### Reviews and checks
 
@@ -196,6 +216,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-groups](experiments/review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
 - [review-of-overload-and-fragile-writers](experiments/review-of-overload-and-fragile-writers.md): a leader whose flush is over 1.2 s late resigns, and plain producers then repeat messages; the rest held
 - [review-of-tenants-access](experiments/review-of-tenants-access.md): A review of tenants' access
+- [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
 - [reviewing-partitions-that-move](experiments/reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
 - [reviewing-recovery](experiments/reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
 - [simulator-findings](experiments/simulator-findings.md): those that the simulator found
@@ -210,6 +231,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Bills and quotas
 
 - [a-bill-for-a-misspelt-name](bugs/billing/a-bill-for-a-misspelt-name.md): `tenant usage` gave zeros for any name
+- [a-copy-is-billed-at-its-old-size](bugs/billing/a-copy-is-billed-at-its-old-size.md): a trim that overtook a cleaning left two counts of a copy's bytes
 - [a-deleted-tenants-last-bill](bugs/billing/a-deleted-tenants-last-bill.md): a restart erased the usage of deleted tenants
 - [a-deleted-topics-offsets-count-a-moment-longer](bugs/billing/a-deleted-topics-offsets-count-a-moment-longer.md): a commit just after a deletion was refused for good for `group-bytes`
 - [a-departed-shard-counts-a-moment-longer](bugs/billing/a-departed-shard-counts-a-moment-longer.md): groups that had gone to another node still counted against their tenant
@@ -275,6 +297,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-deposed-leader-serves-deleted-messages](bugs/reads/a-deposed-leader-serves-deleted-messages.md): a fetch is now confirmed by a commit, the followers or the controller
 - [a-fetch-repeated-old-offsets](bugs/reads/a-fetch-repeated-old-offsets.md): nothing is said of a partition that is still arriving
 - [a-leader-too-slow-to-search](bugs/reads/a-leader-too-slow-to-search.md): writes that waited for a search of a slow disk never made its leader give way
+- [a-quiet-reader-taken-for-heavy](bugs/reads/a-quiet-reader-taken-for-heavy.md): old reads sat out the pace's rests after one of them met a pause
 - [a-reused-name-called-unknown](bugs/reads/a-reused-name-called-unknown.md): a woken leader denied a topic that existed
 - [a-session-that-changed-its-names](bugs/reads/a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
 - [a-split-keeps-clients-on-one-side](bugs/reads/a-split-keeps-clients-on-one-side.md): each side names only its own leaders, so clients wait for the other's; still open
@@ -292,13 +315,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [sizes-of-a-moving-partition](bugs/reads/sizes-of-a-moving-partition.md): listings of sizes left out a partition whose move was slow
 - [slow-readers-cut-off](bugs/reads/slow-readers-cut-off.md): Consumers on a slow link were cut off
 
-### Other entries
-
-- [overload-moves-a-leader](bugs/producers/overload-moves-a-leader.md): Overload moved a leader, and reordered kafkajs
-
 ### Producers
 
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
+- [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
 - [a-live-producer-forgotten](bugs/producers/a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
 - [a-lowered-size-limit](bugs/producers/a-lowered-size-limit.md): a trim by the old `retention.bytes` hid a lower one
 - [a-producer-older-than-a-forgotten-name](bugs/producers/a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
@@ -313,6 +333,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [kafkajs-drops-a-partition-from-its-retry](bugs/producers/kafkajs-drops-a-partition-from-its-retry.md): open, and why no node's answer prevents it
 - [moves-reorder-plain-producers](bugs/producers/moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
 - [other-messages-under-a-stored-sequence](bugs/producers/other-messages-under-a-stored-sequence.md): kafkajs's new messages were acknowledged as a retry, and dropped
+- [overload-moves-a-leader](bugs/producers/overload-moves-a-leader.md): a leader resigned for its own lag; now only the health table judges slowness
 - [producer-ids-without-a-quorum](bugs/producers/producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [refused-for-an-archive](bugs/producers/refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
 - [retry-older-than-five-batches](bugs/producers/retry-older-than-five-batches.md): after a failover, a stock producer could be stuck
@@ -404,6 +425,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [refusing-without-parsing](bugs/security/refusing-without-parsing.md): a request for an API that isn't served held an event loop for 41 s
 - [running-out-of-descriptors](bugs/security/running-out-of-descriptors.md): enough clients ended every node
 - [two-revocations-at-once](bugs/security/two-revocations-at-once.md): both succeeded, and one login stayed
+- [workers-kept-the-port-from-accepting](bugs/security/workers-kept-the-port-from-accepting.md): on a larger machine, a crowd of hellos made every login wait over a second
 
 ### Storage
 
@@ -420,6 +442,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [descriptors-of-tables](bugs/storage/descriptors-of-tables.md): a descriptor leaked for each data file
 - [files-found-at-start](bugs/storage/files-found-at-start.md): two restored disks and a power cut lost messages
 - [full-disks-leave-damage-unmended](bugs/storage/full-disks-leave-damage-unmended.md): a repair waits for room, and consumers for the repair
+- [full-for-its-own-copies](bugs/storage/full-for-its-own-copies.md): a rewrite on a nearly full disk had quiet tenants refused, sometimes for good
 - [full-replica-never-trimmed](bugs/storage/full-replica-never-trimmed.md): a replica left out for its full disk never came back
 - [outdated-table-of-contents](bugs/storage/outdated-table-of-contents.md): a partition served another journal's batches
 - [read-errors-that-pass](bugs/storage/read-errors-that-pass.md): read errors that pass made the store delete sound files
