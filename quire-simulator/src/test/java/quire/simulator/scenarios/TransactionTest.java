@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,30 @@ class TransactionTest {
         endAndAwaitMarkers(till, true);
         assertThat(orders.consumeAll()).containsExactly("first", "", "second", "");
         assertThat(orders.consumeCommitted()).containsExactly("first", "second");
+    }
+
+    @Test
+    void oneLateDecisionDoesNotSlowTheTransactionsAfterIt() {
+        TransactionalProducer till = start("till", Protocol.KIP_890);
+        var decisions =
+                cluster.network().hold(envelope -> envelope.message() instanceof TransactionMessage.EndTransaction);
+        commitBackToBack(till, 2);
+        decisions.deliver();
+        Duration afterTheDelay = commitBackToBack(till, 40);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(afterTheDelay).isLessThan(commitBackToBack(till, 1).multipliedBy(2 * 40));
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.consumeCommitted()).hasSize(43);
+    }
+
+    private Duration commitBackToBack(TransactionalProducer producer, int transactions) {
+        Duration start = cluster.elapsed();
+        for (int i = 0; i < transactions; i++) {
+            succeed(producer.write(orders, "ordered"));
+            succeed(producer.end(true));
+        }
+        return cluster.elapsed().minus(start);
     }
 
     @Test

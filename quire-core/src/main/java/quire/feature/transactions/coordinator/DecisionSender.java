@@ -42,6 +42,9 @@ final class DecisionSender {
         final Set<Long> asked = new HashSet<>();
         final List<CompletableFuture<Boolean>> waiting = new ArrayList<>(0);
 
+        /** The id's next decision, if it came while this one was on its way. */
+        Decision after = Decision.NONE;
+
         Delivery(String transactionalId, Ending ending, Decision before) {
             this.transactionalId = transactionalId;
             this.decision = ending.decision();
@@ -71,6 +74,9 @@ final class DecisionSender {
         if (!ending.isSettled() && !deliveries.containsKey(ending.decision())) {
             var delivery = new Delivery(row.transactionalId(), ending, before);
             deliveries.put(ending.decision(), delivery);
+            if (deliveries.get(before) instanceof Delivery earlier) {
+                earlier.after = ending.decision();
+            }
             send(delivery);
         }
     }
@@ -146,6 +152,10 @@ final class DecisionSender {
                 .thenAccept(reply -> {
                     partitionIds.forEach(delivery.asked::remove);
                     reply.ifPresent(ended -> confirm(delivery, ended.partitionIds()));
+                    // Left to the tick, it would be late for its own successor, and so would each one from then on.
+                    if (deliveries.get(delivery.after) instanceof Delivery next) {
+                        send(next);
+                    }
                 });
     }
 
