@@ -61,6 +61,9 @@ Seed 93102 was abandoned, because a mistake in the check's set-up kept its Java 
 4. **122 acceptances were answered `InvalidRecordState`, but never delivered again** (93107, 93115). The client may have retried one that had been stored. No promise covers this.
 5. **Default librdkafka took 11.5 to 14.3 s to write again** behind a front door, at a load of over 100 (93101). It took 11 s once without a door (93105).
 
+After 5a726475 changed the hand-back, seed 93101 was run once more, on 9936c9cc, with the new clients too. Nothing was reordered, and librdkafka wrote again within 4.4 s.
+The load was only 23 to 49, so that doesn't show that the change was the cause. The counts above leave this run out.
+
 ## Mistakes in the check
 
 | seed | alarm | cause | now |
