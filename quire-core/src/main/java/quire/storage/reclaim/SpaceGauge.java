@@ -107,6 +107,8 @@ public final class SpaceGauge {
         long scarceBelow = warnBelow - (warnBelow - margin) / 4;
         // Consumer groups may use all that is free and half of the spare reserve. The other half is for rewriting.
         long keptBytes = (long) ReservedSpaceDisk.spareOf(wantedPieces()) * config.reservePieceBytes() / 2;
+        // Both checkpoint files shrink when they are renewed, and need that room again before the next time.
+        keptBytes += Math.min(4 * stateBytes.getAsLong(), margin / 2);
         long groupBytes = balance + (long) reserve.sparePieces() * config.reservePieceBytes() - keptBytes;
         boolean isFull = reserve.takeDrawnOn()
                 || wasFull && free >= fullBelow && reserve.pieces() < ReservedSpaceDisk.MIN_PIECES;
