@@ -129,9 +129,14 @@ class HandBackOrderTest {
         newLeader.broker.holdAppends(true);
         send(toNew, 1, 0);
         send(toNew, 0, 2);
+        await("the flush has begun", () -> newLeader.broker.heldAppends() == 1);
 
         Thread.sleep(100);
         send(toNew, 0, 1, 3);
+        // The retry must be read before the flush ends. Only its admission would show that it has been.
+        for (int tries = 0; tries < 300 && newLeader.broker.heldAppends() == 1; tries++) {
+            Thread.sleep(10);
+        }
         newLeader.broker.holdAppends(false);
 
         assertThat(List.of(outcome(toNew), outcome(toNew), outcome(toNew)))

@@ -10,10 +10,10 @@ import java.util.List;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -52,7 +52,7 @@ class BadInputTest {
             assertThat(produce(leader, "shop.missing", batch(100))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
             assertThat(produce(leader, ORDERS, corrupt)).isEqualTo(Errors.CORRUPT_MESSAGE);
             assertThat(produce(leader, ORDERS, batch(2 << 20))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
-            assertThat(ask(leader, new EndTxnRequestData(), 3, new EndTxnResponseData())
+            assertThat(ask(leader, new StreamsGroupHeartbeatRequestData(), 0, new StreamsGroupHeartbeatResponseData())
                             .errorCode())
                     .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
             try (Socket browser = new Socket(leader.host(), leader.port())) {
