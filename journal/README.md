@@ -179,6 +179,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [choosing-a-collector](experiments/choosing-a-collector.md): ZGC, Shenandoah and deeper inlining were tried; an idle heap shrinks concurrently
 - [cost-of-security](experiments/cost-of-security.md): what TLS and logins cost
 - [cost-of-the-safeguards](experiments/cost-of-the-safeguards.md): the standard workload's CPU before and after
+- [cost-with-a-shorter-tail](experiments/cost-with-a-shorter-tail.md): three pairs of runs against 27be2b82, one search each on thirty nodes, and neighbours
 - [failover-with-the-pool](experiments/failover-with-the-pool.md): a benchmark that waited for empty journals, and stalls before and after partitions could move
 - [figures-for-moving-partitions](experiments/figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
 - [idle-tenants](experiments/idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
@@ -211,6 +212,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [fuzzing](experiments/fuzzing.md): those that Jazzer found
 - [hostile-tenant-review](experiments/hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
 - [independent-review](experiments/independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
+- [recorded-check-of-transactions-bills-and-zones](experiments/recorded-check-of-transactions-bills-and-zones.md): No loss in 133 faults; a split holds transactions open, and faults let groups past their quota
 - [review-of-billing-quiet-commits-and-topic-settings](experiments/review-of-billing-quiet-commits-and-topic-settings.md): rewritten batches hid their retries; a deleted tenant paid for later reads
 - [review-of-controllers-tiering-and-changed-tests](experiments/review-of-controllers-tiering-and-changed-tests.md): One early expiry after an upgrade, two holes in the simulator's checker, and two weaker tests
 - [review-of-groups](experiments/review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
@@ -444,6 +446,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [full-disks-leave-damage-unmended](bugs/storage/full-disks-leave-damage-unmended.md): a repair waits for room, and consumers for the repair
 - [full-for-its-own-copies](bugs/storage/full-for-its-own-copies.md): a rewrite on a nearly full disk had quiet tenants refused, sometimes for good
 - [full-replica-never-trimmed](bugs/storage/full-replica-never-trimmed.md): a replica left out for its full disk never came back
+- [groups-took-the-checkpoints-room](bugs/storage/groups-took-the-checkpoints-room.md): on nearly full disks, commits filled what a renewal had freed, and then no deletion could be recorded
 - [outdated-table-of-contents](bugs/storage/outdated-table-of-contents.md): a partition served another journal's batches
 - [read-errors-that-pass](bugs/storage/read-errors-that-pass.md): read errors that pass made the store delete sound files
 - [rebuilding-on-a-full-node](bugs/storage/rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
