@@ -36,4 +36,4 @@ On a 32-core virtual machine, with 30,000 tenants, 20,000 commits and as many lo
 | Thirty nodes | 1.7 s | The run didn't end in time. |
 
 Those waits settle nothing. The generator reported itself as the bottleneck, its waits include its own backlog, and the machine's cores waited for
-their host from 0.4 to 0.9 times as long as they ran. Whether refused clients' retries also slow the nodes' recovery is open. `longestShardGapMs` was added afterwards, to tell.
+their host from 0.4 to 0.9 times as long as they ran. A storm of retries was suspected, but [the generator's shared connections](../experiments/queues-transactions-and-groups-timed.md#groups) explain the waits better.

@@ -16,6 +16,20 @@
 - The new controller demoted the frozen zone's nodes for `broken_links` before it fenced them.
 - Build 844615a, at 152,000 messages a second and with no door, had medians of 189 ms for a kill, 383 for the controller's and 231 for a rolling restart.
 
+## A failed run of frozen and sick nodes
+
+Build 1c7f15e4 had the same command with `--event pause-stock --event sick-disk --event sick-links`. It ended after 248 s, in its first trial, with "waited 120 s for the clients to catch up".
+The machine's cores ran for 4,031 s and waited 2,919 s for their host, against about 1 s of waiting in the runs with three nodes just before. This load needs about 26 cores, so it may never have been held.
+No logs were kept, so a fault of Quire's isn't ruled out. Repeat it with `--out`.
+
+Three nodes on four shared cores, at 500 messages a second through the door, had one trial of each (build aa662071):
+
+| event | result |
+|---|---|
+| A frozen leader, under default Java, librdkafka and kafkajs | Stalls of 2,092, 2,113 and 2,341 ms, and no failed send |
+| A slow disk | Demoted after 4.4 s. The last second with a late quiet p99 was the fifth |
+| Links that lose a tenth of their packets | Demoted after 6.8 s. The last was the eighth |
+
 ## Smaller runs, on eight shared cores
 
 One trial each, through the door. Six nodes at 30,000 messages a second:
