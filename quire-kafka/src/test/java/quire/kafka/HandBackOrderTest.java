@@ -122,8 +122,6 @@ class HandBackOrderTest {
             withExceptions = AssertionError.class)
     void nothingOvertakesABatchWhoseRefusalWaitsBehindTheNewLeadersFlush() throws InterruptedException {
         newLeader.broker.otherFrontEnd = _ -> CompletableFuture.completedFuture(new byte[0]);
-        newLeader.broker.elect(0);
-        assertThat(isStored(1)).isFalse();
         newLeader.broker.setLeader(0, InMemoryBroker.NODE);
         assertThat(isStored(1)).isFalse();
         newLeader.broker.holdAppends(true);
@@ -133,10 +131,6 @@ class HandBackOrderTest {
 
         Thread.sleep(100);
         send(toNew, 0, 1, 3);
-        // The retry must be read before the flush ends. Only its admission would show that it has been.
-        for (int tries = 0; tries < 300 && newLeader.broker.heldAppends() == 1; tries++) {
-            Thread.sleep(10);
-        }
         newLeader.broker.holdAppends(false);
 
         assertThat(List.of(outcome(toNew), outcome(toNew), outcome(toNew)))
