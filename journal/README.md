@@ -171,6 +171,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ## Experiments
 
+### Clients, groups and tenants
+
+- [queues-transactions-and-groups-timed](experiments/queues-transactions-and-groups-timed.md): every timed run, a producer stuck at ten transactions a second, and a generator that measured its own queue
+
 ### Measurements
 
 - [a-quiet-tenant-beside-each-attack](experiments/a-quiet-tenant-beside-each-attack.md): three of our own safeguards made the quiet tenant wait

@@ -49,3 +49,9 @@ from those changed since. Each test that is expected to fail did so with a messa
 
 **What is left.** The fault campaigns are nearly half of all the core-minutes, and their length is fixed by their timing.
 Three cores each would save a quarter of that, but they would then be short of CPU throughout.
+
+## Using the clusters' idle time
+
+As features added tests, the suite passed 15 minutes. One-core jobs of the core and the simulator don't depend on real time, so four at a time now run at the lowest priority on all cores,
+while clusters are still to come. In the first whole run 53 jobs ran that way, for 40 minutes in all. With about 300 more tests than before, that run took 15m36s against 15m18s.
+Its gain by itself wasn't measured. Late in the system tests half the machine was still idle, so those that mostly wait could be given fewer cores.
