@@ -18,3 +18,7 @@ On a shared machine, a bucket had raised the quiet acknowledgements' p99 from 6.
 The ramp passes that rate in its eighth second, so a cold cluster that fell behind is one guess. It wasn't tested.
 Another part: on two cores the launcher turns off the optimising compiler, which alone uses the processor's hash instructions. In a loop of its own, SHA-256 then took
 7.5 µs a KB instead of 0.7, and MD5 2.5 instead of 1.4. That is as much again as all the rest of a message costs at 579,000 a second on six cores.
+
+**The fault campaign with a bucket failed once in two runs of the whole suite.** Five nodes, the S3 server and the clients shared four cores. Hot writes began to wait before the first fault, and waited up to 16 s.
+Nothing was lost. The nodes' threads ran for 176 s and waited 1,917 s for a core. The campaign now has eight cores, with the same load, seed and limits.
+That may hide the same defect as the ceiling above: uploads that crowd out writes when CPU is short.
