@@ -20,5 +20,7 @@ Another part: on two cores the launcher turns off the optimising compiler, which
 7.5 µs a KB instead of 0.7, and MD5 2.5 instead of 1.4. That is as much again as all the rest of a message costs at 579,000 a second on six cores.
 
 **The fault campaign with a bucket failed once in two runs of the whole suite.** Five nodes, the S3 server and the clients shared four cores. Hot writes began to wait before the first fault, and waited up to 16 s.
-Nothing was lost. The nodes' threads ran for 176 s and waited 1,917 s for a core. The campaign now has eight cores, with the same load, seed and limits.
-That may hide the same defect as the ceiling above: uploads that crowd out writes when CPU is short.
+Nothing was lost. The nodes' threads ran for 176 s and waited 1,917 s for a core.
+We first gave the campaign eight cores. A review found that less strict, so it has four again.
+The review also found that only hot writers waited so long, and only while their partitions were in quiet journals. Those moved 29 to 43 s after the load began, and their writes then took under a second.
+Why they moved so late is not traced.

@@ -61,7 +61,8 @@ class FaultTest {
         UPKEEP(MAINTENANCE, REPLACE_CONTROLLER),
         RESIZING(GROW_AND_SHRINK, DECOMMISSION, GONE_FOR_GOOD),
         MOVES_AND_PROCESSES(KILL_MID_MOVE, PAUSE_MID_MOVE, OLD_DISK_MID_MOVE),
-        MOVES_AND_EQUIPMENT(ISOLATE_MID_MOVE, CUT_MID_MOVE, POWER_CUT_MID_MOVE, POWER_CUT_ALL_MID_MOVE);
+        MOVES_AND_EQUIPMENT(ISOLATE_MID_MOVE, CUT_MID_MOVE, POWER_CUT_MID_MOVE, POWER_CUT_ALL_MID_MOVE),
+        FAILING_BUCKET(KILL_WHILE_BUCKET_HANGS, EMPTY_DISK_WHILE_BUCKET_IS_DOWN);
 
         final List<FaultKind> kinds;
 
@@ -71,8 +72,6 @@ class FaultTest {
     }
 
     private static final List<FaultKind> AT_THE_CONTROLLER = List.of(REFUSAL_HEARD_LATE, PEER_PORT_CUT);
-    private static final List<FaultKind> WITH_A_BUCKET =
-            List.of(KILL_WHILE_BUCKET_HANGS, EMPTY_DISK_WHILE_BUCKET_IS_DOWN);
 
     /** These run only in {@code bin/faults}. The split stalls writes for 8 s of the 10 allowed, and all take time. BucketTest has the bucket's three. */
     private static final List<FaultKind> BY_HAND =
@@ -82,7 +81,7 @@ class FaultTest {
     void everyKindOfFaultIsInSomeCase() {
         assertThat(Stream.concat(
                         Stream.of(Case.values()).flatMap(each -> each.kinds.stream()),
-                        Stream.of(AT_THE_CONTROLLER, WITH_A_BUCKET, BY_HAND).flatMap(List::stream)))
+                        Stream.concat(AT_THE_CONTROLLER.stream(), BY_HAND.stream())))
                 .containsExactlyInAnyOrder(FaultKind.values());
     }
 
@@ -93,14 +92,6 @@ class FaultTest {
         // Two rounds of the kinds that strike a move bring up each of its steps with each victim.
         int rounds = faults.kinds.getFirst().strikesAMove() ? 2 : 1;
         assertPromisesHold(faults.kinds, "--seed", "1", "--faults", "" + rounds * faults.kinds.size());
-    }
-
-    /** The S3 server and the uploads need cores too. */
-    @Test
-    @Tag("cores:8")
-    @Execution(ExecutionMode.CONCURRENT)
-    void promisesHoldThroughAFailingBucket() throws IOException {
-        assertPromisesHold(WITH_A_BUCKET, "--seed", "1", "--faults", "2");
     }
 
     /** This seed slows each flush to 0.3 s, then twice to 2 s, and then hangs them. */
