@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueHost;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Timestamps;
+import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.TenantId;
@@ -130,9 +133,14 @@ final class QueueWorkload implements Workload {
             return world.now() / World.MILLI;
         }
 
+        @Override
+        public Executor parser() {
+            return process.maintenance();
+        }
+
         /** A cleaned batch doesn't show its messages' own timestamps. Its empty offsets are taken for messages too. */
         @Override
-        public Timestamps timestampsOf(long partitionId, List<BatchBytes> batches, long fromOffset) {
+        public Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset) {
             SimulatedPartition partition = cluster.partition(partitionId);
             var timestamps = new Timestamps();
             for (BatchBytes batch : batches) {
@@ -149,7 +157,7 @@ final class QueueWorkload implements Workload {
 
         @Override
         public QueueHost.Letters deadLettersOf(
-                List<BatchBytes> batches, List<Range> dying, QueueHost.Postmark postmark) {
+                List<BatchBytes> batches, List<Range> dying, Aborts aborts, QueueHost.Postmark postmark) {
             List<Long> offsets = batches.stream()
                     .flatMapToLong(Host::offsetsOf)
                     .filter(offset -> dying.stream().anyMatch(range -> range.from() <= offset && offset < range.to()))
@@ -162,6 +170,9 @@ final class QueueWorkload implements Workload {
                     .forEach(queue -> queue.onDeadLetters(offsets, letters));
             return new QueueHost.Letters(
                     new BatchBytes(letters.toBatch()),
+                    offsets.stream()
+                            .map(offset -> Range.finished(offset, offset + 1, Fate.DEAD_LETTERED))
+                            .toList(),
                     batches.getLast().baseOffset() + batches.getLast().recordCount());
         }
 

@@ -11,6 +11,7 @@ import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
 import quire.model.Ticks;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -102,22 +103,44 @@ final class DeadLetters {
             return failedFuture(new IllegalStateException("the group reads its own dead-letter topic"));
         }
         var postmark = new QueueHost.Postmark(
-                source, source.indexOf(queue.route.partitionId()), queue.group, settings.hasShortNames(), target);
+                source,
+                source.indexOf(queue.route.partitionId()),
+                queue.group,
+                settings.hasShortNames(),
+                settings.readsCommitted(),
+                target);
         long first = dying.getFirst().from();
         int bytes = READ_BYTES_PER_OFFSET
                 * Math.clamp(dying.getLast().to() - first, 1, MAX_READ_BYTES / READ_BYTES_PER_OFFSET);
-        return node.read(
-                        host,
-                        source,
-                        queue.route,
-                        first,
-                        bytes,
-                        batches -> host.deadLettersOf(batches, dying, postmark))
+        return node.read(host, source, queue.route, first, bytes)
+                .thenApply(this::beforeOpenTransactions)
+                .thenCompose(batches -> abortsAmong(batches, source, first)
+                        .thenCompose(
+                                aborts -> node.parse(host, () -> host.deadLettersOf(batches, dying, aborts, postmark))))
                 .thenCompose(letters -> send(host, postmark, letters.batch()).thenRun(() -> {
-                    long buried = bury(
-                            dying, letters.endOffset(), letters.batch() == null ? Fate.SKIPPED : Fate.DEAD_LETTERED);
-                    node.counters.deadLettered.add(letters.batch() == null ? 0 : buried);
+                    node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
+                    bury(dying, letters.endOffset(), Fate.SKIPPED);
                 }));
+    }
+
+    /** A letter is part of no transaction, so it waits to say how its message's has ended. */
+    private List<BatchBytes> beforeOpenTransactions(List<BatchBytes> batches) {
+        long stable = node.context.partitions().stableOffset(queue.route);
+        List<BatchBytes> settled = batches.stream()
+                .takeWhile(batch -> !batch.isTransactional() || batch.endOffset() <= stable)
+                .toList();
+        if (settled.isEmpty()) {
+            throw new IllegalStateException("a transaction is still open");
+        }
+        return settled;
+    }
+
+    private CompletableFuture<Aborts> abortsAmong(List<BatchBytes> batches, Topic source, long from) {
+        List<BatchBytes> transactional =
+                batches.stream().filter(BatchBytes::isTransactional).toList();
+        return transactional.isEmpty()
+                ? completedFuture(Aborts.NONE)
+                : node.onEngine(node.context.partitions().findAborts(source, queue.route, transactional, from));
     }
 
     private CompletableFuture<Void> send(QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch) {

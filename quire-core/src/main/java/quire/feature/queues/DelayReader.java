@@ -51,14 +51,14 @@ final class DelayReader {
             isReading = true;
             node.sweeps.add(
                     queue.tenant,
-                    () -> node.read(
+                    () -> node.read(host, topic, queue.route, step.offset(), READ_BYTES)
+                            .thenCompose(batches -> node.parse(
                                     host,
-                                    topic,
-                                    queue.route,
-                                    step.offset(),
-                                    READ_BYTES,
-                                    batches -> host.timestampsOf(
-                                            queue.route.partitionId(), before(end, batches), step.offset()))
+                                    () -> host.timestampsOf(
+                                            queue.tenant,
+                                            queue.route.partitionId(),
+                                            before(end, batches),
+                                            step.offset())))
                             .whenComplete((timestamps, _) -> finish(host, step, timestamps)));
         } else if (!queue.deliveries.delays().isEmpty()) {
             queue.wakeIn(Math.clamp(sweep.restMillis(host.wallMillis()), 0, MAX_REST_MILLIS));

@@ -1,16 +1,23 @@
 package quire.feature.queues;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Range;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
 
 /** What queues need of the front end, since the core has no wall clock, no quotas on rates, and no codec for messages. */
 public interface QueueHost {
-    /** Where dead letters come from, and where they go. */
-    record Postmark(Topic source, int partition, String group, boolean hasShortNames, Topic target) {
+    /**
+     * Where dead letters come from, and where they go.
+     *
+     * @param readsCommitted whether an aborted message gets no letter. Otherwise its letter is marked.
+     */
+    record Postmark(
+            Topic source, int partition, String group, boolean hasShortNames, boolean readsCommitted, Topic target) {
         public int targetPartition() {
             return partition % target.partitionCount();
         }
@@ -18,21 +25,24 @@ public interface QueueHost {
 
     /**
      * @param batch null if none of the offsets holds a message
-     * @param endOffset it has all the dying messages before this
+     * @param copied the messages that it has
+     * @param endOffset the other dying offsets before this need no letter
      */
-    record Letters(@Nullable BatchBytes batch, long endOffset) {}
+    record Letters(@Nullable BatchBytes batch, List<Range> copied, long endOffset) {}
 
     long wallMillis();
 
-    /** Called beside the engine thread. */
-    Timestamps timestampsOf(long partitionId, List<BatchBytes> batches, long fromOffset);
+    /** Runs the next two methods. The largest message keeps it busy for seconds. */
+    Executor parser();
+
+    Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset);
 
     /**
-     * One batch with copies of the first dying messages. Called beside the engine thread.
+     * One batch with copies of the first dying messages.
      *
      * @throws IllegalArgumentException with words for the tenant, if the target can't take the first of them
      */
-    Letters deadLettersOf(List<BatchBytes> batches, List<Range> dying, Postmark postmark);
+    Letters deadLettersOf(List<BatchBytes> batches, List<Range> dying, Aborts aborts, Postmark postmark);
 
     /** Holds reads and writes that were made for a tenant against its quotas. */
     void charge(String tenant, long readBytes, long writtenBytes);

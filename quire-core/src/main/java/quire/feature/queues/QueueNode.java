@@ -2,7 +2,7 @@ package quire.feature.queues;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Catalog;
@@ -33,30 +33,27 @@ final class QueueNode {
         return context.cluster().topology().leaderOf(journal);
     }
 
-    /** Reads as Fetch does, at the tenant's cost, and parses beside the engine. It completes on the engine, even if it fails. */
-    <T> CompletableFuture<T> read(
-            QueueHost frontEnd,
-            Topic topic,
-            Route route,
-            long offset,
-            int maxBytes,
-            Function<List<BatchBytes>, T> parser) {
-        return context.partitions()
-                .read(topic, route, offset, maxBytes)
-                .thenApplyAsync(
-                        batches -> {
-                            if (batches.isEmpty()) {
-                                throw new IllegalStateException("offset " + offset + " has just been removed");
-                            }
-                            frontEnd.charge(
-                                    topic.tenant(),
-                                    batches.stream()
-                                            .mapToLong(BatchBytes::length)
-                                            .sum(),
-                                    0);
-                            return parser.apply(batches);
-                        },
-                        context.maintenance())
-                .whenCompleteAsync((_, _) -> {}, context.engine());
+    /** Reads at least one batch as Fetch does, at the tenant's cost. It completes on the engine, even if it fails. */
+    CompletableFuture<List<BatchBytes>> read(QueueHost frontEnd, Topic topic, Route route, long offset, int maxBytes) {
+        return onEngine(context.partitions().read(topic, route, offset, maxBytes))
+                .thenApply(batches -> {
+                    if (batches.isEmpty()) {
+                        throw new IllegalStateException("offset " + offset + " has just been removed");
+                    }
+                    frontEnd.charge(
+                            topic.tenant(),
+                            batches.stream().mapToLong(BatchBytes::length).sum(),
+                            0);
+                    return batches;
+                });
+    }
+
+    /** Runs it beside the engine, and completes like a read. */
+    <T> CompletableFuture<T> parse(QueueHost frontEnd, Supplier<T> parser) {
+        return onEngine(CompletableFuture.supplyAsync(parser, frontEnd.parser()));
+    }
+
+    <T> CompletableFuture<T> onEngine(CompletableFuture<T> elsewhere) {
+        return elsewhere.whenCompleteAsync((_, _) -> {}, context.engine());
     }
 }

@@ -28,6 +28,10 @@ public final class BatchRewriter {
                 : new BatchBytes(batch).maxTimestamp();
     }
 
+    public static CompressionType codecOf(BatchBytes batch) {
+        return CompressionType.forId(RecordScanner.codecId(batch.array()));
+    }
+
     public static boolean hasCodec(byte[] batch, CompressionType codec) {
         return RecordScanner.codecId(batch) == codec.id;
     }

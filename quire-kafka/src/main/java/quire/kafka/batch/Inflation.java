@@ -6,6 +6,9 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 public final class Inflation {
     public static final int MAX_BYTES = 128 << 20;
 
+    /** As much as the largest batch holds without compression. */
+    static final int USUAL_BYTES = 8 << 20;
+
     /** Setting a decompressor up costs about as much as running it over this many bytes. */
     private static final int SETUP_BYTES = 8 << 10;
 
@@ -17,6 +20,11 @@ public final class Inflation {
     public Inflation(int allowedBytes) {
         this.allowedBytes = allowedBytes;
         bytesLeft = allowedBytes;
+    }
+
+    /** What a reader pays for decompression, on top of the stored bytes. Usual batches cost nothing more. */
+    public static long surchargeBytes(long inflatedBytes) {
+        return Math.max(0, inflatedBytes - USUAL_BYTES) / 4;
     }
 
     public long spentBytes() {

@@ -4,16 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.util.function.LongUnaryOperator;
-import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
 import quire.model.entry.BatchBytes;
 
 /** A batch that lies in a buffer. {@link quire.model.entry.BatchBytes} draws its header. */
@@ -28,6 +21,9 @@ public record StoredBatch(ByteBuf buffer, int at) {
     public interface Gaps {
         void note(long from, long to);
     }
+
+    /** @param inflatedBytes how much had to be decompressed for it */
+    public record Excerpt(ByteBuffer bytes, long inflatedBytes) {}
 
     public static int sizeAt(ByteBuf buffer, int at) {
         return Records.LOG_OVERHEAD + buffer.getInt(at + Records.SIZE_OFFSET);
@@ -77,35 +73,33 @@ public record StoredBatch(ByteBuf buffer, int at) {
     }
 
     /**
-     * A batch with only some of the messages, or no bytes if there are none.
+     * A batch with only some of the messages, or no bytes if there are none. It is the whole batch if that is no larger.
      *
      * @param firstWanted gives the first wanted offset from a given one on, or {@link #NO_MORE}
      * @param gaps hears of the offsets that are found to hold no message
      */
-    public ByteBuffer excerpt(LongUnaryOperator firstWanted, Gaps gaps) {
-        MutableRecordBatch batch = MemoryRecords.readableRecords(buffer.nioBuffer(at, sizeBytes()))
-                .batches()
-                .iterator()
-                .next();
-        try (CloseableIterator<Record> messages = batch.streamingIterator(BufferSupplier.NO_CACHING);
-                MemoryRecordsBuilder kept = MemoryRecords.builder(
-                        ByteBuffer.allocate(4096),
-                        RecordBatch.MAGIC_VALUE_V2,
-                        Compression.of(batch.compressionType()).build(),
-                        batch.timestampType(),
-                        baseOffset(),
-                        batch.maxTimestamp(),
-                        batch.partitionLeaderEpoch())) {
+    public Excerpt excerpt(LongUnaryOperator firstWanted, Gaps gaps) {
+        var whole = new BatchBytes(ByteBufUtil.getBytes(buffer, at, sizeBytes()));
+        try (var messages = new StoredRecords(whole)) {
+            return new Excerpt(ByteBuffer.wrap(select(messages, firstWanted, gaps)), messages.inflatedBytes());
+        }
+    }
+
+    private byte[] select(StoredRecords messages, LongUnaryOperator firstWanted, Gaps gaps) {
+        BatchBytes whole = messages.batch();
+        try (var kept = new CleanedBatchBuilder(whole, baseOffset(), whole.baseTimestamp(), whole.length())) {
             for (long next = baseOffset(); firstWanted.applyAsLong(next) < endOffset(); ) {
-                Record message = messages.hasNext() ? messages.next() : null;
-                long offset = message == null ? endOffset() : message.offset();
+                long offset = messages.next() ? messages.offset() : endOffset();
                 gaps.note(next, offset);
-                if (message != null && firstWanted.applyAsLong(offset) == offset) {
-                    kept.appendWithOffset(offset, message);
+                if (offset < endOffset() && firstWanted.applyAsLong(offset) == offset) {
+                    kept.add(messages);
                 }
                 next = offset + 1;
             }
-            return kept.build().buffer();
+            return kept.sizeBytes() == 0 ? new byte[0] : kept.build().array();
+        } catch (RecordTooLargeException _) {
+            // Its worker reports the remaining gaps.
+            return whole.array();
         }
     }
 }

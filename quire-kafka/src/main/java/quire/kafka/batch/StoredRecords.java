@@ -1,21 +1,24 @@
 package quire.kafka.batch;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.RecordBatch;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 import quire.spi.BatchFormat;
 import quire.spi.BatchFormat.KeyDigest;
 
-/** Reads a stored batch twice over: a scanner goes ahead for the keys, and a second stream follows it for the records that are kept. */
-final class StoredRecords implements BatchFormat.Records {
+/**
+ * Steps through a stored batch's records in bounded memory, whatever they hold. Kafka's own reader allocates all that a record asks
+ * for, which may be gigabytes. A scanner goes ahead, and further streams follow it for the records whose contents are wanted. A thread
+ * may have one open at a time.
+ */
+public final class StoredRecords implements BatchFormat.Records {
     private static final ThreadLocal<MessageDigest> KEY_DIGESTS = ThreadLocal.withInitial(StoredRecords::newDigest);
 
     private final BatchBytes batch;
@@ -23,14 +26,16 @@ final class StoredRecords implements BatchFormat.Records {
     private final MessageDigest keys = KEY_DIGESTS.get();
     private @Nullable KeyDigest key;
 
-    /** Null until a record is kept. */
-    private @Nullable InputStream contents;
+    private final Inflation inflation = new Inflation(Integer.MAX_VALUE);
 
-    private long contentsRead;
+    /** One for each time that the same record has been read. */
+    private final List<RecordFields> followers = new ArrayList<>(1);
 
-    StoredRecords(BatchBytes batch) {
+    private int readings;
+
+    public StoredRecords(BatchBytes batch) {
         this.batch = batch;
-        this.scanner = new RecordScanner(batch.array(), new Inflation(Integer.MAX_VALUE));
+        this.scanner = new RecordScanner(batch.array(), inflation);
         keys.reset();
         scanner.digestKeysInto(keys);
     }
@@ -48,8 +53,9 @@ final class StoredRecords implements BatchFormat.Records {
         if (!scanner.next()) {
             return false;
         }
-        ByteBuffer digest = ByteBuffer.wrap(keys.digest());
-        key = scanner.hasKey() ? new KeyDigest(digest.getLong(), digest.getLong()) : null;
+        readings = 0;
+        ByteBuffer digest = scanner.hasKey() ? ByteBuffer.wrap(keys.digest()) : null;
+        key = digest == null ? null : new KeyDigest(digest.getLong(), digest.getLong());
         return true;
     }
 
@@ -75,43 +81,44 @@ final class StoredRecords implements BatchFormat.Records {
 
     @Override
     public BatchFormat.Builder beginBatch(long baseOffset) {
-        return new CleanedBatchBuilder(batch, baseOffset, timestamp());
+        return new CleanedBatchBuilder(batch, baseOffset, timestamp(), BatchBytes.MAX_BYTES);
     }
 
     BatchBytes batch() {
         return batch;
     }
 
-    long timestamp() {
+    public long timestamp() {
         return scanner.timestamp();
     }
 
-    /** Gives the next part of the record's key, value and headers, byte for byte. Returns its size, which is 0 at their end. */
-    int readContent(byte[] into) throws IOException {
-        if (contents == null) {
-            contents = Decompressors.of(CompressionType.forId(RecordScanner.codecId(batch.array())))
-                    .wrapForInput(
-                            ByteBuffer.wrap(batch.array()).position(BatchBytes.HEADER_BYTES),
-                            RecordBatch.MAGIC_VALUE_V2,
-                            RecordScanner.BUFFERS.get());
+    /** How much has been decompressed so far. */
+    public long inflatedBytes() {
+        return inflation.inflatedBytes();
+    }
+
+    /** The present record's key, value and headers. Each further call for one record costs another decompressor. */
+    public RecordFields fields() throws IOException {
+        return follow(0);
+    }
+
+    /** The same as they are encoded, byte for byte. */
+    InputStream content() throws IOException {
+        return follow(scanner.contentBytes());
+    }
+
+    private RecordFields follow(int bytes) throws IOException {
+        if (readings == followers.size()) {
+            followers.add(new RecordFields(batch));
         }
-        if (contentsRead < scanner.contentStart()) {
-            contents.skipNBytes(scanner.contentStart() - contentsRead);
-            contentsRead = scanner.contentStart();
-        }
-        int wanted = (int) Math.min(into.length, scanner.contentStart() + scanner.contentBytes() - contentsRead);
-        if (contents.readNBytes(into, 0, wanted) < wanted) {
-            throw new EOFException("the batch ends in the middle of a record");
-        }
-        contentsRead += wanted;
-        return wanted;
+        return followers.get(readings++).select(scanner.contentStart(), bytes);
     }
 
     @Override
     public void close() {
         try (scanner) {
-            if (contents != null) {
-                contents.close();
+            for (RecordFields follower : followers) {
+                follower.release();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

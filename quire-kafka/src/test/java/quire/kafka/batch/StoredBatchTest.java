@@ -22,8 +22,9 @@ class StoredBatchTest {
         OffsetMap<Boolean> gaps = new OffsetMap<>();
 
         ByteBuffer excerpt = batch.excerpt(
-                offset -> offset < 110 ? Math.max(offset, 104) : StoredBatch.NO_MORE,
-                (from, to) -> gaps.add(from, to, true));
+                        offset -> offset < 110 ? Math.max(offset, 104) : StoredBatch.NO_MORE,
+                        (from, to) -> gaps.add(from, to, true))
+                .bytes();
 
         assertThat(batch.isDense()).isFalse();
         assertThat(MemoryRecords.readableRecords(excerpt).records())

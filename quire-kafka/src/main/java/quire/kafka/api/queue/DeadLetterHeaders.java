@@ -10,5 +10,11 @@ public final class DeadLetterHeaders {
     public static final String DELIVERY_COUNT = PREFIX + "delivery.count";
     public static final String MESSAGE = PREFIX + "message";
 
+    /** Not in Kafka. A letter has it if its names are short, but its group's begins as a full one does. */
+    public static final String TENANT = PREFIX + "tenant";
+
+    /** Not in Kafka. A letter has it if its message's transaction was aborted. */
+    public static final String ABORTED = PREFIX + "aborted";
+
     private DeadLetterHeaders() {}
 }

@@ -1,56 +1,71 @@
 package quire.kafka.api.queue;
 
-import java.nio.ByteBuffer;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import quire.feature.queues.QueueHost;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Range;
+import quire.kafka.batch.Inflation;
+import quire.kafka.batch.MessageWalk;
 import quire.kafka.quota.Accounts;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 
 /** Gives the core's queues Kafka's codec, the wall clock and the tenants' accounts. */
-record FrontEndQueueHost(Accounts accounts) implements QueueHost {
+record FrontEndQueueHost(Accounts accounts, Executor parser) implements QueueHost {
+    /** Its thread ends when it has nothing to do. */
+    FrontEndQueueHost(Accounts accounts) {
+        this(
+                accounts,
+                new ThreadPoolExecutor(
+                        0,
+                        1,
+                        1,
+                        TimeUnit.MINUTES,
+                        new LinkedBlockingQueue<>(),
+                        new DefaultThreadFactory("queue-parser", true)));
+    }
+
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
     }
 
     @Override
-    public Timestamps timestampsOf(long partitionId, List<BatchBytes> batches, long fromOffset) {
+    public Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset) {
         var timestamps = new Timestamps();
-        for (BatchBytes bytes : batches) {
-            MutableRecordBatch batch = parse(bytes);
-            try (CloseableIterator<Record> messages = batch.skipKeyValueIterator(BufferSupplier.NO_CACHING)) {
-                while (!batch.isControlBatch() && messages.hasNext()) {
-                    Record message = messages.next();
-                    if (timestamps.isFull()) {
-                        return timestamps;
-                    }
-                    if (message.offset() >= fromOffset) {
+        timestamps.reach(walk(
+                tenant,
+                batches,
+                messages -> messages.visit(fromOffset, (_, message) -> {
+                    boolean hasRoom = !timestamps.isFull();
+                    if (hasRoom) {
                         timestamps.add(message.offset(), message.timestamp());
                     }
-                }
-            }
-            timestamps.reach(batch.nextOffset());
-        }
+                    return hasRoom;
+                })));
         return timestamps;
     }
 
-    static MutableRecordBatch parse(BatchBytes batch) {
-        return MemoryRecords.readableRecords(ByteBuffer.wrap(batch.array()))
-                .batches()
-                .iterator()
-                .next();
+    @Override
+    public QueueHost.Letters deadLettersOf(
+            List<BatchBytes> batches, List<Range> dying, Aborts aborts, QueueHost.Postmark postmark) {
+        return walk(
+                postmark.source().tenant(), batches, new DeadLetterBatch(postmark, dying, aborts, wallMillis())::build);
     }
 
-    @Override
-    public QueueHost.Letters deadLettersOf(List<BatchBytes> batches, List<Range> dying, QueueHost.Postmark postmark) {
-        return new DeadLetterBatch(postmark, wallMillis()).build(batches, dying);
+    private <T> T walk(String tenant, List<BatchBytes> batches, Function<MessageWalk, T> reader) {
+        var messages = new MessageWalk(batches);
+        try {
+            return reader.apply(messages);
+        } finally {
+            charge(tenant, Inflation.surchargeBytes(messages.inflatedBytes()), 0);
+        }
     }
 
     @Override

@@ -149,10 +149,11 @@ final class LoanReader implements IntFunction<ByteBuffer> {
         memory.add(bytes);
         heldBytes += bytes;
         int before = loan.sizeBytes();
+        long paid = loan.costBytes();
         Runnable finish = () -> {
             batches.release();
             sizeBytes += loan.sizeBytes() - before;
-            call.allowance().oweForRead(loan.here.topic(), loan.sizeBytes() - before);
+            call.allowance().oweForRead(loan.here.topic(), (int) (loan.costBytes() - paid));
         };
         CompletableFuture<Aborts> search = loan.findAborts(offset, batches);
         if (search.state() == Future.State.SUCCESS && !loan.needsParsing(batches)) {

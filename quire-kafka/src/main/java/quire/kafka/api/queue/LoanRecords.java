@@ -2,7 +2,6 @@ package quire.kafka.api.queue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueWorker;
 import quire.feature.queues.state.OffsetMap;
+import quire.kafka.batch.Inflation;
 import quire.kafka.batch.StoredBatch;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
@@ -39,6 +39,7 @@ final class LoanRecords {
     private long readOffset;
 
     private long bytesPerOffset;
+    private long surchargeBytes;
 
     LoanRecords(PartitionRef partition, Location.Here here, Claim.Loan loan) {
         this.partition = partition;
@@ -117,7 +118,9 @@ final class LoanRecords {
         readOffset = offset;
         int keptFrom = 0;
         int at = 0;
-        while (at < batches.writerIndex() && lent.firstAfter(readOffset) != null) {
+        // It stops after a batch that inflates enormously, so that the tenant pays before the next is opened.
+        long paid = surchargeBytes;
+        while (at < batches.writerIndex() && lent.firstAfter(readOffset) != null && surchargeBytes == paid) {
             var batch = new StoredBatch(batches, at);
             boolean isHidden = batch.isControl() || (batch.isTransactional() && aborts.cover(batch.header()));
             noteEmpty(readOffset, isHidden ? batch.endOffset() : batch.baseOffset());
@@ -143,13 +146,14 @@ final class LoanRecords {
     }
 
     private void cut(StoredBatch batch) {
-        ByteBuffer excerpt = batch.excerpt(
+        StoredBatch.Excerpt excerpt = batch.excerpt(
                 offset -> lent.firstAfter(offset) instanceof OffsetMap.Run<Integer> run
                         ? Math.max(offset, run.from())
                         : StoredBatch.NO_MORE,
                 this::noteEmpty);
-        if (excerpt.hasRemaining()) {
-            records.add(Unpooled.wrappedBuffer(excerpt));
+        surchargeBytes += Inflation.surchargeBytes(excerpt.inflatedBytes());
+        if (excerpt.bytes().hasRemaining()) {
+            records.add(Unpooled.wrappedBuffer(excerpt.bytes()));
         }
     }
 
@@ -176,6 +180,11 @@ final class LoanRecords {
         return records.sizeInBytes();
     }
 
+    /** What the tenant pays for it. */
+    long costBytes() {
+        return sizeBytes() + surchargeBytes;
+    }
+
     void describeIn(ShareFetchResponseData.PartitionData entry) {
         entry.setRecords(records);
         for (OffsetMap.Run<Integer> run : lent.runs()) {
@@ -183,7 +192,7 @@ final class LoanRecords {
                     .add(new ShareFetchResponseData.AcquiredRecords()
                             .setFirstOffset(run.from())
                             .setLastOffset(run.to() - 1)
-                            .setDeliveryCount(run.value().shortValue()));
+                            .setDeliveryCount((short) Math.min(run.value(), Short.MAX_VALUE)));
         }
     }
 
