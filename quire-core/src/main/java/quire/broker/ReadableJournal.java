@@ -150,7 +150,7 @@ public interface ReadableJournal extends Leadership {
         return null;
     }
 
-    /** Like {@link #read}, but it takes what {@link #prepareRead} has left, which may be half a minute old. */
+    /** Like {@link #read}, but it takes what {@link #prepareRead} has left, which may be half a minute old, but is never from before a cleaning. */
     default CompletableFuture<List<CommittedBatch>> readPrepared(Topic topic, Route route, long offset, int maxBytes) {
         return read(topic, route, offset, maxBytes);
     }

@@ -2,6 +2,7 @@ package quire.partition;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -166,33 +167,28 @@ final class JournalMachines {
         handoffs.forEach(handoff -> handoff.sections().forEach(section -> ownerOf(section.number())));
     }
 
-    void importPieces(Entry entry, List<Handoff> handoffs) {
-        Map<Long, List<Section>> byPiece = new LinkedHashMap<>();
-        handoffs.forEach(handoff -> byPiece.put(handoff.route().pieceId(), handoff.sections()));
-        importPieces(entry, byPiece);
-    }
-
-    void importPieces(Entry entry, Map<Long, List<Section>> byPiece) {
-        for (StateMachineType<?> type : types) {
-            if (type.sinceFormat() <= format) {
-                get(type)
-                        .importPieces(
-                                entry,
-                                byPiece.entrySet().stream()
-                                        .map(piece -> arrival(piece.getKey(), piece.getValue(), type.section()))
-                                        .toList());
-            }
+    /** A piece that isn't in the journal yet, and the rows that it brings. */
+    record Newcomer(Partition piece, List<Section> sections) {
+        private Arrival arrivalAt(int number) {
+            return new Arrival(
+                    piece,
+                    sections.stream()
+                            .filter(section -> section.number() == number)
+                            .findFirst()
+                            .map(Section::fields)
+                            .orElse(null));
         }
     }
 
-    private static Arrival arrival(long pieceId, List<Section> sections, int number) {
-        return new Arrival(
-                pieceId,
-                sections.stream()
-                        .filter(section -> section.number() == number)
-                        .findFirst()
-                        .map(Section::fields)
-                        .orElse(null));
+    void importPieces(Entry entry, Collection<Newcomer> newcomers) {
+        for (StateMachineType<?> type : types) {
+            if (type.sinceFormat() <= format) {
+                List<Arrival> arrivals = newcomers.stream()
+                        .map(each -> each.arrivalAt(type.section()))
+                        .toList();
+                get(type).importPieces(entry, arrivals);
+            }
+        }
     }
 
     void write(ByteWriter out, Scope scope) {

@@ -345,30 +345,38 @@ public final class JournalState implements JournalView {
     }
 
     private void restorePieces(Entry entry, List<SavedPiece> pieces) {
-        Map<Long, List<Section>> added = new LinkedHashMap<>();
+        Map<Long, JournalMachines.Newcomer> added = new LinkedHashMap<>();
         for (SavedPiece saved : pieces) {
             if (partitions.get(saved.id()) == null) {
-                Partition restored = Partition.restoring(saved);
-                partitions.put(saved.id(), restored);
-                totals.add(restored);
-                changedPartitions.add(saved.id());
-                added.put(saved.id(), saved.sections());
+                added.putIfAbsent(
+                        saved.id(), new JournalMachines.Newcomer(Partition.restoring(saved), saved.sections()));
             }
         }
-        machines.importPieces(entry, added);
+        admit(entry, added.values());
     }
 
     private void continuePieces(Entry entry, List<Handoff> handoffs) {
         machines.requireKnownSections(handoffs);
+        Map<Long, JournalMachines.Newcomer> added = new LinkedHashMap<>();
         for (Handoff handoff : handoffs) {
-            long id = handoff.route().pieceId();
-            if (partitions.get(id) != null) {
-                throw new IllegalStateException("piece %d is here already".formatted(id));
+            Partition piece = Partition.continuing(handoff, entry.timeMillis(), bornMillis(entry));
+            if (partitions.get(piece.id()) != null || added.containsKey(piece.id())) {
+                throw new IllegalStateException("piece %d is here already".formatted(piece.id()));
             }
-            partitions.put(id, Partition.continuing(handoff, entry.timeMillis(), bornMillis(entry)));
-            changedPartitions.add(id);
+            added.put(piece.id(), new JournalMachines.Newcomer(piece, handoff.sections()));
         }
-        machines.importPieces(entry, handoffs);
+        admit(entry, added.values());
+    }
+
+    /** The rows come first. Other threads read a piece as soon as they find it, and without its rows it has no transactions. */
+    private void admit(Entry entry, Collection<JournalMachines.Newcomer> newcomers) {
+        machines.importPieces(entry, newcomers);
+        for (JournalMachines.Newcomer newcomer : newcomers) {
+            Partition piece = newcomer.piece();
+            partitions.put(piece.id(), piece);
+            totals.add(piece);
+            changedPartitions.add(piece.id());
+        }
     }
 
     private void trim(Payload.Trim trim, boolean ofSealedPiece, long nowMillis) {

@@ -20,7 +20,7 @@ import quire.model.entry.FeaturePayload;
  *   <li>Only the engine thread calls it, once the store is open.
  * </ul>
  *
- * <p>Each call comes after the entry has changed the journal's pieces, and before the journal's position and time have moved.
+ * <p>Each call but {@link #importPieces} comes after the entry has changed the journal's pieces, and before the journal's position and time have moved.
  */
 public interface JournalStateMachine {
     enum Scope {
@@ -45,7 +45,11 @@ public interface JournalStateMachine {
     }
 
     /** @param section what the piece's predecessor wrote in {@link #exportPieces}, if anything */
-    record Arrival(long pieceId, @Nullable ByteReader section) {}
+    record Arrival(PieceView piece, @Nullable ByteReader section) {
+        public long pieceId() {
+            return piece.id();
+        }
+    }
 
     /** Any entry but a batch: of its own kinds, the core's, or another feature's. */
     default void apply(Entry entry) {}
@@ -75,7 +79,10 @@ public interface JournalStateMachine {
         return List.of();
     }
 
-    /** The entry has opened these pieces, each to continue a sealed one or from a backup. It comes before {@link #apply}. */
+    /**
+     * The entry opens these pieces, each to continue a sealed one or from a backup. The journal shows them only afterwards, so that no
+     * other thread sees a piece without its rows. {@link #apply} follows.
+     */
     default void importPieces(Entry entry, List<Arrival> arrivals) {}
 
     /** Writes its section of a checkpoint or of a copy. Like any structure, that may gain fields at its end. */

@@ -1,5 +1,6 @@
 package quire.partition;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.model.codec.ByteReader;
@@ -18,6 +20,7 @@ import quire.model.entry.Entry;
 import quire.model.entry.FeaturePayload;
 import quire.model.entry.Handoff;
 import quire.model.entry.Payload;
+import quire.model.entry.SavedPiece;
 import quire.model.metadata.Route;
 import quire.registry.StateMachines;
 import quire.spi.JournalStateMachine;
@@ -43,6 +46,7 @@ class JournalMachinesTest {
     private static final class ByteCounts implements JournalStateMachine {
         final SparseRows<Long> rows = new SparseRows<>((row, out) -> out.int64(row), ByteReader::int64);
         final List<Long> trimmed = new ArrayList<>();
+        Runnable beforeImport = () -> {};
 
         private void add(long pieceId, long bytes) {
             rows.put(pieceId, bytes + (rows.get(pieceId) instanceof Long before ? before : 0));
@@ -84,6 +88,7 @@ class JournalMachinesTest {
 
         @Override
         public void importPieces(Entry entry, List<Arrival> arrivals) {
+            beforeImport.run();
             for (Arrival arrival : arrivals) {
                 if (arrival.section() instanceof ByteReader in) {
                     rows.put(arrival.pieceId(), in.int64());
@@ -152,6 +157,39 @@ class JournalMachinesTest {
         apply(target, new Payload.ContinuePieces(sealAndHandOff()));
 
         assertThat(target.machine(COUNTS).rows.get(MOVED.pieceId())).isEqualTo(BATCH_BYTES);
+    }
+
+    @Test
+    void noReaderFindsAMovedPieceBeforeItsRowsHaveCome() {
+        write(state, ORDERS);
+
+        assertShownOnlyWithItsRows(new Payload.ContinuePieces(sealAndHandOff()), MOVED.pieceId());
+    }
+
+    @Test
+    void noReaderFindsARestoredPieceBeforeItsRowsHaveCome() {
+        write(state, ORDERS);
+        Partition piece = requireNonNull(state.partition(ORDERS));
+        var saved = new SavedPiece(
+                ORDERS,
+                piece.bornMillis(),
+                piece.piece(),
+                piece.asSealedPiece(0),
+                piece.bytesEver(),
+                requireNonNull(state.sectionsForBackup(Set.of(ORDERS), 0).get(ORDERS)));
+
+        assertShownOnlyWithItsRows(new Payload.RestorePieces(List.of(saved)), ORDERS);
+    }
+
+    private static void assertShownOnlyWithItsRows(Payload arrival, long pieceId) {
+        JournalState target = withCounts();
+        target.machine(COUNTS).beforeImport =
+                () -> assertThat(target.partition(pieceId)).isNull();
+
+        apply(target, arrival);
+
+        assertThat(target.partition(pieceId)).isNotNull();
+        assertThat(target.machine(COUNTS).rows.get(pieceId)).isEqualTo(BATCH_BYTES);
     }
 
     @Test

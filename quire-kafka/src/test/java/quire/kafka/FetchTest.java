@@ -148,6 +148,26 @@ class FetchTest {
         assertThat(values(reply())).containsExactly("first");
     }
 
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 1})
+    void aReplyEndsWhereACleaningHasCutABatch(byte isolationLevel) {
+        write(producer, ORDERS, 0, batch("a", "b", "c"));
+        node.broker.log(topic.partitionId(0)).swapIn(batch("a", "b"));
+        write(producer, ORDERS, 1, batch("old"));
+        InMemoryJournal.Log slow = node.broker.log(topic.partitionId(1));
+        slow.isOnDisk = true;
+        slow.turn = new CompletableFuture<>();
+        consumer.send(fetch(topic, 0, 0).setIsolationLevel(isolationLevel));
+        await("the other partition is being read", () -> node.broker.diskReads.get() > 0);
+
+        write(producer, ORDERS, 0, batch("d"));
+        slow.turn.complete(true);
+
+        assertThat(values(reply())).containsExactly("a", "b", "old");
+        assertThat(values(consumer.call(fetch(topic, 2), FetchResponseData.class)))
+                .endsWith("c", "d");
+    }
+
     @Test
     void aCrowdBehindASlowDiskWaitsInLineAndAnUrgentReadPassesIt() {
         write(producer, ORDERS, 0, batch("old"));

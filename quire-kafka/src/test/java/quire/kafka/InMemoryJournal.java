@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
@@ -30,6 +32,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
         final ConcurrentNavigableMap<Long, CommittedBatch> byEndOffset = new ConcurrentSkipListMap<>();
         volatile long startOffset;
         volatile long nextOffset;
+        volatile long cleanedEnd;
+        volatile long stableOffset = Long.MAX_VALUE;
         volatile long maxTimestampEver = Long.MIN_VALUE;
         /** Makes its reads take the path that a backlog takes. */
         volatile boolean isOnDisk;
@@ -50,12 +54,22 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
             return baseOffset;
         }
 
+        /** Puts a cleaned copy in place of the first offsets, and leaves whole the batch within which it ends. */
+        void swapIn(MemoryRecords copy) {
+            CommittedBatch cut = byEndOffset.firstEntry().getValue();
+            var bytes = new BatchBytes(Utils.toArray(copy.buffer()));
+            bytes.stamp(0, cut.bytes().leaderEpoch());
+            byEndOffset.put(bytes.endOffset(), new CommittedBatch(cut.partitionId(), cut.timeMillis(), 0, bytes));
+            cleanedEnd = bytes.endOffset();
+        }
+
         List<CommittedBatch> from(long offset, int maxBytes) {
             List<CommittedBatch> batches = new ArrayList<>();
             long bytes = 0;
             for (CommittedBatch batch : byEndOffset.tailMap(offset, false).values()) {
                 bytes += batch.bytes().length();
-                if (offset < startOffset || (bytes > maxBytes && !batches.isEmpty())) {
+                boolean isOfNextPiece = offset < cleanedEnd && batch.endOffset() > cleanedEnd;
+                if (offset < startOffset || isOfNextPiece || (bytes > maxBytes && !batches.isEmpty())) {
                     break;
                 }
                 batches.add(batch);
@@ -88,6 +102,16 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     @Override
     public long nextOffset(long partitionId) {
         return broker.log(partitionId).nextOffset;
+    }
+
+    @Override
+    public long cleanedEnd(long partitionId) {
+        return broker.log(partitionId).cleanedEnd;
+    }
+
+    @Override
+    public long stableOffset(long partitionId) {
+        return Math.min(broker.log(partitionId).stableOffset, nextOffset(partitionId));
     }
 
     @Override
@@ -178,7 +202,7 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     @Override
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
         Log log = broker.log(route.pieceId());
-        return broker.ask(() -> log.from(Math.max(offset, log.startOffset), Integer.MAX_VALUE).stream()
+        return broker.ask(() -> log.byEndOffset.tailMap(Math.max(offset, log.startOffset), false).values().stream()
                 .map(CommittedBatch::bytes)
                 .map(BatchBytes::array)
                 .filter(bytes -> new BatchBytes(bytes).maxTimestamp() >= timestamp)

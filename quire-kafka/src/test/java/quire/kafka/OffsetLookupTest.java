@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Route;
@@ -79,6 +81,31 @@ class OffsetLookupTest {
         client.send(listing(time, 0), 6);
 
         assertThat(listed().getFirst()).extracting("offset", "leaderEpoch").containsExactly(offset, epoch);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,1", "2,3", "3,5"})
+    void theStableOffsetComesWithTheEpochOfItsMessage(long stableOffset, int epoch) {
+        writeInTwoEpochs();
+        node.broker.log(topic.partitionId(0)).stableOffset = stableOffset;
+
+        client.send(listing(-1, 0).setIsolationLevel(IsolationLevel.READ_COMMITTED.id()), 6);
+
+        assertThat(listed().getFirst()).extracting("offset", "leaderEpoch").containsExactly(stableOffset, epoch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2000, ListOffsetsRequest.MAX_TIMESTAMP})
+    void aSearchByTimeNamesNoMessageThatACleaningHasCutFromItsBatch(long time) {
+        var kept = new SimpleRecord(1000, "kept".getBytes(UTF_8));
+        var removed = new SimpleRecord(3000, "removed".getBytes(UTF_8));
+        var uncleaned = new SimpleRecord(2000, "uncleaned".getBytes(UTF_8));
+        write(client, ORDERS, 0, MemoryRecords.withRecords(Compression.NONE, removed, kept, uncleaned));
+        node.broker.log(topic.partitionId(0)).swapIn(MemoryRecords.withRecords(Compression.NONE, kept, kept));
+
+        client.send(listing(time, 0), 7);
+
+        assertThat(listed().getFirst()).extracting("offset", "timestamp").containsExactly(2L, 2000L);
     }
 
     @ParameterizedTest

@@ -13,9 +13,12 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.FairQueue;
+import quire.model.Piece;
 import quire.model.TenantBudget;
 import quire.model.Ticks;
 import quire.model.entry.CommittedBatch;
+import quire.model.entry.SealedPiece;
+import quire.partition.Partition;
 
 /**
  * Reads that may wait for the bucket, and so run apart from the fetches that want them. A fetch starts one, serves its other
@@ -34,8 +37,19 @@ public final class DetachedReads {
 
     static final int KEPT_TICKS_WHILE_OTHERS_WAIT = Ticks.PER_SECOND;
 
-    /** @param piece the open piece's own object, since ids come round */
-    record Position(Object piece, long offset) {}
+    /**
+     * @param piece the open piece's own object, since ids come round
+     * @param cleaning tells apart the cleanings that have reached the offset, so that nobody is given what was read before the latest
+     */
+    record Position(Object piece, int cleaning, long offset) {
+        static Position in(Partition open, long offset) {
+            Piece piece = open.piece();
+            return new Position(
+                    open,
+                    piece.lastCopy() instanceof SealedPiece copy && offset < copy.endOffset() ? copy.number() : 0,
+                    offset);
+        }
+    }
 
     private static final class Read {
         final String tenant;
@@ -146,7 +160,9 @@ public final class DetachedReads {
         if (count < batches.size()
                 && reads.putIfAbsent(
                                 new Position(
-                                        position.piece(), batches.get(count - 1).endOffset()),
+                                        position.piece(),
+                                        position.cleaning(),
+                                        batches.get(count - 1).endOffset()),
                                 read)
                         == null) {
             read.result = completedFuture(List.copyOf(batches.subList(count, batches.size())));

@@ -86,7 +86,7 @@ public final class PartitionReads {
         return replica.state().partition(pieceId) instanceof Partition held
                 ? detached.prepare(
                         tenant,
-                        new DetachedReads.Position(held, offset),
+                        DetachedReads.Position.in(held, offset),
                         Math.min(maxBytes, held.retainedBytesWithHistory()),
                         bytes -> read(tenant, pieceId, offset, bytes),
                         onReady)
@@ -95,7 +95,7 @@ public final class PartitionReads {
 
     CompletableFuture<List<CommittedBatch>> readPrepared(String tenant, long pieceId, long offset, int maxBytes) {
         return replica.state().partition(pieceId) instanceof Partition held
-                        && detached.take(new DetachedReads.Position(held, offset), maxBytes)
+                        && detached.take(DetachedReads.Position.in(held, offset), maxBytes)
                                 instanceof CompletableFuture<List<CommittedBatch>> prepared
                 ? prepared
                 : read(tenant, pieceId, offset, maxBytes);

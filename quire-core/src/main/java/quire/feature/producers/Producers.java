@@ -123,9 +123,13 @@ public final class Producers implements JournalStateMachine {
     }
 
     private void change(long pieceId, UnaryOperator<ForgottenProducers> how) {
-        ForgottenProducers before = forgottenBy(pieceId);
-        ForgottenProducers after = how.apply(before);
-        if (!after.equals(before) && journal.partition(pieceId) != null) {
+        if (journal.partition(pieceId) != null) {
+            set(pieceId, how.apply(forgottenBy(pieceId)));
+        }
+    }
+
+    private void set(long pieceId, ForgottenProducers after) {
+        if (!after.equals(forgottenBy(pieceId))) {
             forgotten.put(pieceId, after);
         }
     }
@@ -166,7 +170,7 @@ public final class Producers implements JournalStateMachine {
                 for (ProducerRow producer : in.structs(ProducerRow::read)) {
                     adopt(arrival.pieceId(), producer, entry, ++rank);
                 }
-                change(arrival.pieceId(), _ -> ForgottenProducers.read(in).withClockAhead(entry.timeMillis()));
+                set(arrival.pieceId(), ForgottenProducers.read(in).withClockAhead(entry.timeMillis()));
             }
         }
     }

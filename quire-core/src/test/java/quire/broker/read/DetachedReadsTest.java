@@ -25,7 +25,7 @@ class DetachedReadsTest {
     private final List<Long> woken = new ArrayList<>();
 
     private static Position at(long offset) {
-        return new Position("piece", offset);
+        return new Position("piece", 0, offset);
     }
 
     private final List<CommittedBatch> all = LongStream.range(0, 3)

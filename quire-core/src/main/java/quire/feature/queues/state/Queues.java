@@ -194,8 +194,8 @@ public final class Queues implements JournalStateMachine {
     @Override
     public void importPieces(Entry entry, List<Arrival> arrivals) {
         for (Arrival arrival : arrivals) {
-            if (arrival.section() instanceof ByteReader section
-                    && journal.partition(arrival.pieceId()) instanceof PieceView piece) {
+            if (arrival.section() instanceof ByteReader section) {
+                PieceView piece = arrival.piece();
                 for (QueueRow row : section.structs(QueueRow::read)) {
                     // A restored piece ends where its uploads did.
                     QueueRow kept = row.nextOffset() > piece.nextOffset() ? row.before(piece.nextOffset()) : row;

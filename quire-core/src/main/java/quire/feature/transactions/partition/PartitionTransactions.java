@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quire.model.PartitionMap;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -56,9 +57,7 @@ public final class PartitionTransactions implements JournalStateMachine {
     public long stableOffset(PieceView piece, long endOffset) {
         if (!(published.get(piece.id()) instanceof PieceTransactions row)) {
             // A piece that has just been dropped has lost its row, but not its transactions.
-            return piece.piece().sealed() && journal.partition(piece.id()) == null
-                    ? piece.firstRetainedOffset()
-                    : endOffset;
+            return journal.partition(piece.id()) == null ? piece.firstRetainedOffset() : endOffset;
         }
         long unstable = piece.piece().gaps().skipBack(row.firstUnstableOffset());
         return Math.min(endOffset, Math.max(unstable, piece.firstRetainedOffset()));
@@ -130,6 +129,10 @@ public final class PartitionTransactions implements JournalStateMachine {
     }
 
     private void put(long pieceId, PieceTransactions row) {
+        put(pieceId, journal.partition(pieceId), row);
+    }
+
+    private void put(long pieceId, @Nullable PieceView piece, PieceTransactions row) {
         count(pieceId, row(pieceId), -1);
         sealed.remove(pieceId);
         if (row.equals(PieceTransactions.NONE)) {
@@ -137,13 +140,12 @@ public final class PartitionTransactions implements JournalStateMachine {
             published.remove(pieceId);
         } else {
             rows.put(pieceId, row);
-            publish(pieceId, row);
+            publish(pieceId, piece, row);
         }
     }
 
-    private void publish(long pieceId, PieceTransactions row) {
-        if (journal.partition(pieceId) instanceof PieceView piece
-                && piece.piece().sealed()) {
+    private void publish(long pieceId, @Nullable PieceView piece, PieceTransactions row) {
+        if (piece != null && piece.piece().sealed()) {
             sealed.add(pieceId);
         }
         published.put(pieceId, row);
@@ -171,6 +173,7 @@ public final class PartitionTransactions implements JournalStateMachine {
         for (Arrival arrival : arrivals) {
             put(
                     arrival.pieceId(),
+                    arrival.piece(),
                     arrival.section() instanceof ByteReader in ? PieceTransactions.read(in) : PieceTransactions.NONE);
         }
     }
@@ -187,6 +190,8 @@ public final class PartitionTransactions implements JournalStateMachine {
         openBytes = new OpenBytes();
         sealed.clear();
         listedAborts = 0;
-        rows.keys().forEach(pieceId -> publish(pieceId, Objects.requireNonNull(rows.get(pieceId))));
+        rows.keys()
+                .forEach(pieceId ->
+                        publish(pieceId, journal.partition(pieceId), Objects.requireNonNull(rows.get(pieceId))));
     }
 }

@@ -68,12 +68,14 @@ final class FetchPartitionResult {
 
     /** Cuts off the batches that this reply may not have. */
     void cutToVisible(ByteBuf batches) {
-        if (!readsCommitted) {
-            return;
+        if (records != null && batches.getLong(0) < readOffset) {
+            // A cleaning has ended within this batch, or packed it anew. Clients would deliver the overlap again.
+            StoredBatch.cutAt(batches, 0);
+        } else if (readsCommitted) {
+            // An abort's marker may have been lost in a gap, and the consumer would keep dropping that producer.
+            long end = transactions != null && batches.getLong(0) > readOffset ? readOffset : stableOffset;
+            StoredBatch.cutAt(batches, end);
         }
-        // An abort's marker may have been lost in a gap, and the consumer would go on dropping its producer's records.
-        long end = transactions != null && batches.getLong(0) > readOffset ? readOffset : stableOffset;
-        StoredBatch.cutAt(batches, end);
     }
 
     /** Takes over a buffer of whole batches. */

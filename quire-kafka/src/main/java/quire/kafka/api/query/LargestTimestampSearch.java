@@ -48,14 +48,15 @@ record LargestTimestampSearch(Location.Here partition, PartitionLookups lookups)
                         found -> found.equals(Listed.NOTHING) ? narrow(NONE, reached - 1) : completedFuture(found));
     }
 
-    /** A retained message's, or {@link #NONE}. The index is enough, unless a trim has cut into the batch that it finds. */
+    /** A retained message's, or {@link #NONE}. The index is enough, unless a trim or a cleaning has cut into the batch that it finds. */
     private CompletableFuture<Long> someTimestampFrom(long least) {
         lookups.charge(partition.topic(), PROBE_BYTES);
-        return new TimeSearch(partition, least, lookups).firstBatchFrom(0).thenCompose(batch -> {
+        var search = new TimeSearch(partition, least, lookups);
+        return search.firstBatchFrom(0).thenCompose(batch -> {
             if (batch.isEmpty()) {
                 return completedFuture(NONE);
             }
-            return batch.get().baseOffset() >= partition.startOffset()
+            return batch.get().baseOffset() == search.firstRetainedIn(batch.get())
                     ? completedFuture(batch.get().maxTimestamp())
                     : firstAtOrAfter(least).thenApply(Listed::timestamp);
         });

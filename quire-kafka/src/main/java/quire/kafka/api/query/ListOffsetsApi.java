@@ -29,6 +29,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.entry.BatchInfo;
 
 /** ListOffsets. Consumers move to what it says, so only a confirmed leader answers. */
 public record ListOffsetsApi(PartitionLocator directory) {
@@ -114,7 +115,7 @@ public record ListOffsetsApi(PartitionLocator directory) {
                             here,
                             listed -> fill(answer, visiblePart(listed, time, visibleEnd), context.version()),
                             answer::setErrorCode);
-                    lookUp(time, slot, lookups);
+                    lookUp(time, visibleEnd, slot, lookups);
                 }
             }
         }
@@ -127,7 +128,8 @@ public record ListOffsetsApi(PartitionLocator directory) {
                 || version >= FIRST_VERSION_ASKING.getOrDefault(time, Integer.MAX_VALUE);
     }
 
-    private static void lookUp(long time, PartitionLookups.Slot<Listed> slot, PartitionLookups lookups) {
+    private static void lookUp(
+            long time, long visibleEnd, PartitionLookups.Slot<Listed> slot, PartitionLookups lookups) {
         Location.Here here = slot.partition();
         if (time >= 0) {
             lookups.search(slot, () -> new TimeSearch(here, time, lookups).from(0));
@@ -136,7 +138,7 @@ public record ListOffsetsApi(PartitionLocator directory) {
         } else if (MessageCount.isAskedBy(time)) {
             lookups.answer(slot, Listed.untimed(MessageCount.answer(time, here), here.epoch()));
         } else if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
-            lookups.answer(slot, endOf(here));
+            lookUpEnd(visibleEnd, slot, lookups);
         } else if (time == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
             lookups.answer(slot, startOf(here));
@@ -151,14 +153,23 @@ public record ListOffsetsApi(PartitionLocator directory) {
         if (listed.offset() < visibleEnd) {
             return listed;
         }
-        if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
-            return Listed.untimed(visibleEnd, listed.epoch());
-        }
         return time >= 0 || time == ListOffsetsRequest.MAX_TIMESTAMP ? Listed.NOTHING : listed;
     }
 
-    private static Listed endOf(Location.Here here) {
-        return Listed.untimed(here.nextOffset(), here.epoch());
+    /** The message at a stable offset is there already, and may be of an earlier epoch. */
+    private static void lookUpEnd(long visibleEnd, PartitionLookups.Slot<Listed> slot, PartitionLookups lookups) {
+        Location.Here here = slot.partition();
+        long end = here.nextOffset();
+        if (visibleEnd >= end || here.journal().startEpoch(here.pieceId()) == here.epoch()) {
+            lookups.answer(slot, Listed.untimed(Math.min(visibleEnd, end), here.epoch()));
+        } else {
+            lookups.search(
+                    slot,
+                    () -> here.journal()
+                            .findTimestamp(here.topic(), here.route(), visibleEnd, Long.MIN_VALUE)
+                            .thenApply(batch -> Listed.untimed(
+                                    visibleEnd, batch.map(BatchInfo::epoch).orElse(here.epoch()))));
+        }
     }
 
     /** The epoch is read first. If a trim comes between, one too low is harmless, but one too high stops commits. */
