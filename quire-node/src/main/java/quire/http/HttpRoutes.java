@@ -280,7 +280,8 @@ final class HttpRoutes {
             throw new ApiException(
                     ApiException.CONFLICT,
                     takeOver == 0
-                            ? "controller " + self.id() + " is still starting; try again"
+                            ? "controller " + self.id()
+                                    + " is still starting, or its cluster has controllers elsewhere; see `quire controller list`"
                             : "cluster " + takeOver
                                     + " is not the controllers' own, nor one that they could take over; see `quire controller list`");
         }

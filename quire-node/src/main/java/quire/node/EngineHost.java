@@ -3,6 +3,8 @@ package quire.node;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,6 +25,7 @@ import quire.kafka.batch.KafkaBatchFormat;
 import quire.model.Message;
 import quire.model.Ticks;
 import quire.model.ToController;
+import quire.model.metadata.Address;
 import quire.model.metadata.Build;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
@@ -251,12 +254,29 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public void calledBy(int node, long clusterId) {
         Voter local = voter;
-        if (local != null && local.hasSeat()) {
+        if (local != null) {
             local.quorum().calledBy(node, clusterId);
-            if (clusterId() != 0 && clusterId != clusterId()) {
+            if (local.hasSeat() && clusterId() != 0 && clusterId != clusterId()) {
                 fuse.run(() -> engine.onForeignCaller(node));
             }
         }
+    }
+
+    @Override
+    public void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster) {
+        if (voter instanceof Voter local) {
+            local.quorum().callersHaveControllers(byCluster);
+        }
+    }
+
+    /** The same as {@link #controllers}, but for an empty disk those that its cluster has named. */
+    List<Controllers.Seat> presumedControllers() {
+        List<Controllers.Seat> known = controllers();
+        return known.isEmpty() ? links.discoveredControllers() : known;
+    }
+
+    Optional<Address> lastAdvertisedBy(int node) {
+        return links.lastAdvertisedBy(node);
     }
 
     @Override

@@ -355,7 +355,7 @@ public final class Node implements NodeView {
         if (voter.hasSeat()) {
             return voter.quorum().voters();
         }
-        SortedMap<Integer, Address> known = Controllers.Seat.byNode(host.controllers());
+        SortedMap<Integer, Address> known = Controllers.Seat.byNode(host.presumedControllers());
         known.replaceAll(config.controllers()::getOrDefault);
         return known.isEmpty() ? config.controllers() : known;
     }

@@ -88,7 +88,12 @@ final class Voter implements Quorum.Listener {
 
         @Override
         public List<QuorumConfig.Voter> controllers() {
-            return QuorumConfig.Voter.all(Controllers.Seat.byNode(host.controllers()));
+            return QuorumConfig.Voter.all(Controllers.Seat.byNode(host.presumedControllers()));
+        }
+
+        @Override
+        public Optional<QuorumConfig.Voter> advertised(int id) {
+            return host.lastAdvertisedBy(id).map(address -> QuorumConfig.Voter.at(id, address));
         }
 
         @Override

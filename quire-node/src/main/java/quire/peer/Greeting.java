@@ -24,12 +24,16 @@ import quire.model.metadata.Member;
  *   49    . address        length, host, port
  *    .    . controllers    count, then each one's id and address
  *    .    8 expectedCluster
+ *    .    1 missesAddressee
+ *    .    . missedBy       count, then each cluster's id
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
  * @param to the node that the sender believes it is talking to
  * @param controllers as far as the sender knows, for a node whose seeds no longer are
- * @param expectedCluster the one that its disk belongs to or is to join; 0 if it doesn't know yet
+ * @param expectedCluster the one that its disk belongs to or is to join; 0 if it doesn't know yet, or wants only a greeting
+ * @param missesAddressee whether the sender's metadata lists node {@code to} as down
+ * @param missedBy for a sender that names no cluster, those that miss it: see {@link ClusterDiscovery}
  */
 record Greeting(
         long clusterId,
@@ -38,7 +42,9 @@ record Greeting(
         int to,
         Message.Lane lane,
         List<Controllers.Seat> controllers,
-        long expectedCluster) {
+        long expectedCluster,
+        boolean missesAddressee,
+        List<Long> missedBy) {
     /** Earlier versions name only their disk's cluster, and talk to anybody while that is none. */
     private static final long UNSAID = -1;
 
@@ -51,7 +57,7 @@ record Greeting(
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
-        this(clusterId, from, address, to, lane, List.of(), UNSAID);
+        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of());
     }
 
     void write(ByteWriter out) {
@@ -64,7 +70,7 @@ record Greeting(
                 .struct(from, Member::write)
                 .struct(address, Address::write);
         out.structs(controllers, Controllers.Seat::write);
-        out.int64(expectedCluster);
+        out.int64(expectedCluster).bool(missesAddressee).list(missedBy, (cluster, o) -> o.int64(cluster));
     }
 
     static Greeting read(ByteReader in) {
@@ -87,7 +93,9 @@ record Greeting(
                 to,
                 lane,
                 in.isAtEnd() ? List.of() : in.structs(Controllers.Seat::read),
-                in.isAtEnd() ? UNSAID : in.int64());
+                in.isAtEnd() ? UNSAID : in.int64(),
+                !in.isAtEnd() && in.bool(),
+                in.isAtEnd() ? List.of() : in.list(ByteReader::int64));
     }
 
     /** 0 if it names none. */

@@ -98,8 +98,9 @@ final class Link {
 
     private void dial() {
         dialling = true;
-        dialledAt = links.addressOf(node);
-        links.dial(this).whenComplete((connected, failure) -> {
+        Address address = links.addressOf(node);
+        dialledAt = address;
+        links.dial(this, address).whenComplete((connected, failure) -> {
             dialling = false;
             if (failure == null) {
                 if (channel == null) {
@@ -111,7 +112,7 @@ final class Link {
             if (channel == null) {
                 discardPending();
                 if (isRefusal(failure)) {
-                    links.receiver().refused(node);
+                    links.refusedAt(node, address);
                 }
             }
         });

@@ -12,10 +12,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import quire.model.Message;
 import quire.model.Network;
@@ -27,6 +28,7 @@ import quire.model.metadata.Topology;
 import quire.pacing.EngineLoop;
 import quire.peer.PeerReader.Hearing;
 import quire.peer.shaping.Shaper;
+import quire.protocol.ControlMessage;
 import quire.protocol.LinkMessage;
 import quire.protocol.MessageCodec;
 import quire.security.Tls;
@@ -51,6 +53,9 @@ public final class PeerLinks implements Network {
 
         /** A node that belongs to a cluster has dialled this one. */
         default void calledBy(int node, long clusterId) {}
+
+        /** By cluster, the controllers that may still hold the metadata of those that have called. It comes before their calls. */
+        default void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster) {}
 
         /** A peer has sent something that this node can neither read nor do without. */
         void fail(String reason);
@@ -83,7 +88,8 @@ public final class PeerLinks implements Network {
     private final FrameBuffers buffers;
     private final Frames frames = new Frames();
     private final LinkProbes echoes = new LinkProbes(this::send);
-    private final Map<Integer, Address> addresses;
+    private final PeerAddresses addresses;
+    private final GreetingPoll poll;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
     private final ArrayDeque<Link> gathering = new ArrayDeque<>();
@@ -93,10 +99,12 @@ public final class PeerLinks implements Network {
     /** The connections that were greeted before this node's disk had joined a cluster. */
     private final Set<Channel> provisional = new HashSet<>();
 
+    private volatile Optional<ClusterDiscovery.Finding> finding = Optional.empty();
     private long announcedCluster;
+    private boolean hasBeenRegistered;
     private Topology topology = Topology.EMPTY;
 
-    /** @param seeds the controllers, whose addresses are known before any metadata is */
+    /** @param seeds the nodes whose addresses are known before any metadata is */
     public PeerLinks(
             EngineLoop loop,
             Member self,
@@ -113,15 +121,16 @@ public final class PeerLinks implements Network {
 
         this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()), tls);
         this.identities = new PeerIdentities(seeds, tls == null ? (_, _) -> true : Tls::peerIs);
-        this.discovery = new ClusterDiscovery(self.node(), seeds.keySet());
-        this.addresses = new HashMap<>(seeds);
+        this.discovery = new ClusterDiscovery(self.node(), seeds);
+        this.addresses = new PeerAddresses(seeds);
+        this.poll = new GreetingPoll(discovery::worthAsking, this::askForGreeting);
         this.receiver = receiver;
         this.buffers = new FrameBuffers(loop);
         this.shaper = new Shaper(loop, this::probe);
     }
 
     public void listen() throws IOException {
-        sockets.listen(() -> new PeerReader(this, null));
+        sockets.listen(() -> new PeerReader(this, false, (channel, greeting) -> onGreeting(channel, greeting, null)));
     }
 
     /** Blocks, so not for the loop's own thread. */
@@ -152,7 +161,31 @@ public final class PeerLinks implements Network {
             return joined;
         }
         long voters = receiver.votersClusterId();
-        return voters != 0 ? voters : discovery.agreed();
+        return voters != 0
+                ? voters
+                : finding.map(ClusterDiscovery.Finding::clusterId).orElse(0L);
+    }
+
+    /** Those of the cluster that this node is to join, as it was told while its disk was empty. Any thread may call it. */
+    public List<Controllers.Seat> discoveredControllers() {
+        return finding.map(ClusterDiscovery.Finding::controllers).orElse(List.of());
+    }
+
+    private void reviewDiscovery() {
+        if (receiver.clusterId() != 0 || receiver.votersClusterId() != 0) {
+            return;
+        }
+        receiver.controllersElsewhere(discovery.controllersElsewhere());
+        Optional<ClusterDiscovery.Finding> found = discovery.finding();
+        found.filter(cluster -> !cluster.controllers().isEmpty()).ifPresent(cluster -> {
+            // First, so that a voter that takes a seat on this word founds no second cluster.
+            receiver.calledBy(cluster.introducer(), cluster.clusterId());
+            hearOf(cluster.controllers());
+        });
+        // A cluster no longer misses the node once that has registered.
+        if (found.isPresent()) {
+            finding = found;
+        }
     }
 
     /** What to name in greetings. Both ends have judged a connection by its greetings, so those that named another must go. */
@@ -167,11 +200,11 @@ public final class PeerLinks implements Network {
 
     public void topologyChanged(Topology newTopology) {
         topology = newTopology;
+        hasBeenRegistered |= topology.isRegistered(self);
         for (NodeInfo node : topology.nodes().values()) {
-            if (node.isRunning() || !addresses.containsKey(node.id())) {
-                Address before = addresses.put(node.id(), node.address());
+            if (node.isRunning() || !addresses.has(node.id())) {
                 // Its greeting may have come while this node still took it for a duplicate.
-                if (before != null && !before.equals(node.address())) {
+                if (addresses.use(node.id(), node.address())) {
                     closeStaleLinks(node.member());
                 }
                 for (Link link : links.getOrDefault(node.id(), new Link[0])) {
@@ -194,12 +227,21 @@ public final class PeerLinks implements Network {
             loop.execute(() -> receiver.receive(self, message));
         } else if (!loop.inEventLoop()) {
             loop.execute(() -> send(node, message));
-        } else if (announceCluster() == 0) {
-            // Whoever heard a hello would register this node. So it only asks its controllers for their greetings.
+        } else {
+            sendOnLoop(node, message);
+        }
+    }
+
+    private void sendOnLoop(int node, Message message) {
+        if (!hasBeenRegistered && (message instanceof ControlMessage.Hello || announcedCluster == 0)) {
+            poll.runIfDue();
+        }
+        if (announceCluster() == 0) {
+            // Whoever heard a hello would register this node. So it only asks its seeds for their greetings.
             if (seeds.containsKey(node)) {
                 link(node, Message.Lane.CONTROL).dialIfDue();
             }
-        } else if (addresses.containsKey(node)) {
+        } else if (addresses.has(node)) {
             link(node, message.laneIn(topology)).send(message);
         }
     }
@@ -252,25 +294,96 @@ public final class PeerLinks implements Network {
     }
 
     Address addressOf(int node) {
-        return Objects.requireNonNull(addresses.get(node));
+        return addresses.of(node);
     }
 
-    CompletableFuture<Channel> dial(Link link) {
+    /** That says nothing of a node that is registered elsewhere. */
+    void refusedAt(int node, Address tried) {
+        if (!(topology.node(node) instanceof NodeInfo known) || known.address().equals(tried)) {
+            receiver.refused(node);
+        }
+    }
+
+    CompletableFuture<Channel> dial(Link link, Address at) {
+        var dialled = new Controllers.Seat(link.node, at);
+        var isFound = new AtomicBoolean();
+        Runnable onEnd = () -> {
+            if (!isFound.get()) {
+                addresses.failedAt(link.node, at, topology.node(link.node));
+            }
+        };
+        var reader = new PeerReader(this, true, (channel, greeting) -> {
+            Hearing hearing = onGreeting(channel, greeting, dialled);
+            isFound.set(hearing != Hearing.NOTHING);
+            return hearing;
+        });
         CompletableFuture<Channel> greeted = new CompletableFuture<>();
-        sockets.connect(addressOf(link.node), new PeerReader(this, link)).whenComplete((channel, failure) -> {
+        sockets.connect(at, reader).whenComplete((channel, failure) -> {
             if (failure == null) {
-                greet(channel, link.node, link.lane);
+                whenClosed(channel, onEnd);
+                greet(channel, link.node, link.lane, announceCluster());
                 greeted.complete(channel);
             } else {
+                onEnd.run();
                 greeted.completeExceptionally(failure);
             }
         });
         return greeted;
     }
 
-    private void greet(Channel channel, int to, Message.Lane lane) {
-        var greeting =
-                new Greeting(receiver.clusterId(), self, address, to, lane, receiver.controllers(), announceCluster());
+    private CompletableFuture<Channel> askForGreeting(Controllers.Seat node) {
+        var reader = new PeerReader(this, true, (channel, greeting) -> {
+            if (greeting.from().node() == node.node() && identities.admit(channel, greeting, topology)) {
+                onPolled(node, greeting);
+            }
+            channel.close();
+            return Hearing.NOTHING;
+        });
+        return sockets.connect(node.address(), reader).thenApply(channel -> {
+            greet(channel, node.node(), Message.Lane.CONTROL, 0);
+            return channel;
+        });
+    }
+
+    private void onPolled(Controllers.Seat node, Greeting greeting) {
+        discovery.answeredAt(node, greeting);
+        reviewDiscovery();
+        long own = announceCluster();
+        if (own != 0 && greeting.namedCluster() == own && node.node() != self.node()) {
+            addresses.advertisedBy(node.node(), greeting.address());
+            hearOf(greeting.controllers());
+        }
+    }
+
+    /** As the metadata names them or, without any, where they last said that they are, since the whole cluster may have moved. */
+    private List<Controllers.Seat> controllers() {
+        return hasBeenRegistered
+                ? receiver.controllers()
+                : receiver.controllers().stream()
+                        .map(seat -> new Controllers.Seat(
+                                seat.node(),
+                                seat.node() == self.node()
+                                        ? address
+                                        : lastAdvertisedBy(seat.node()).orElse(seat.address())))
+                        .toList();
+    }
+
+    /** Where a node of this cluster last said that it is. It may be a second process with that id. Any thread may call it. */
+    public Optional<Address> lastAdvertisedBy(int node) {
+        return addresses.lastAdvertisedBy(node);
+    }
+
+    private void greet(Channel channel, int to, Message.Lane lane, long expectedCluster) {
+        var greeting = new Greeting(
+                receiver.clusterId(),
+                self,
+                address,
+                to,
+                lane,
+                controllers(),
+                expectedCluster,
+                topology.node(to) instanceof NodeInfo known && !known.isRunning(),
+                expectedCluster == 0 ? discovery.clustersThatMissThisNode() : List.of());
         if (greeting.clusterId() == 0) {
             provisional.add(channel);
             channel.closeFuture().addListener(_ -> provisional.remove(channel));
@@ -280,7 +393,8 @@ public final class PeerLinks implements Network {
         channel.writeAndFlush(frame, channel.voidPromise());
     }
 
-    Hearing onGreeting(Channel channel, Greeting greeting, @Nullable Link dialled) {
+    /** @param dialled whom this node has dialled, and where; null if it accepted the connection */
+    private Hearing onGreeting(Channel channel, Greeting greeting, Controllers.@Nullable Seat dialled) {
         int from = greeting.from().node();
         if (!identities.admit(channel, greeting, topology)) {
             channel.close();
@@ -288,25 +402,27 @@ public final class PeerLinks implements Network {
         }
         if (dialled == null) {
             UnauthenticatedConnection.on(channel).recognise();
-            greet(channel, from, greeting.lane());
+            greet(channel, from, greeting.lane(), announceCluster());
             if (greeting.clusterId() != 0 && greeting.to() == self.node()) {
-                discovery.calledBy(from, greeting.clusterId());
+                discovery.calledBy(greeting);
+                reviewDiscovery();
                 receiver.calledBy(from, greeting.clusterId());
             }
         }
         if (dialled != null && greeting.isForeignTo(receiver.clusterId())) {
-            receiver.foreign(dialled.node);
+            receiver.foreign(dialled.node());
         }
         if (greeting.isForeignTo(receiver.clusterId())
                 || greeting.to() != self.node()
                 || from == self.node()
-                || (dialled != null && from != dialled.node)) {
+                || (dialled != null && from != dialled.node())) {
             channel.close();
             return Hearing.NOTHING;
         }
         long announced = announcedCluster;
-        if (dialled != null) {
-            discovery.answeredBy(from, greeting.namedCluster());
+        if (dialled != null && !hasBeenRegistered) {
+            discovery.answeredAt(dialled, greeting);
+            reviewDiscovery();
         }
         long own = announceCluster();
         if (own == 0) {
@@ -331,11 +447,16 @@ public final class PeerLinks implements Network {
 
     private void adopt(Channel channel, Greeting greeting, boolean wasDialled) {
         int from = greeting.from().node();
-        // A second process started with a running node's id must not take over that node's links.
+        // A second process started with a running node's id must not take over that node's links, unless dialling that
+        // has failed.
         NodeInfo known = topology.node(from);
-        if (known == null || !known.isRunning() || known.address().equals(greeting.address())) {
+        addresses.advertisedBy(from, greeting.address());
+        if (known == null
+                || !known.isRunning()
+                || known.address().equals(greeting.address())
+                || (wasDialled && addresses.of(from).equals(greeting.address()))) {
             identities.linked(channel, greeting.from());
-            addresses.put(from, greeting.address());
+            addresses.use(from, greeting.address());
             closeStaleLinks(greeting.from());
             if (wasDialled || !mustBeDialled(from, greeting.address())) {
                 link(from, greeting.lane()).offer(channel, greeting.from());
@@ -357,7 +478,7 @@ public final class PeerLinks implements Network {
     /** For the loop only, or before it starts. */
     public void hearOf(List<Controllers.Seat> controllers) {
         for (Controllers.Seat controller : controllers) {
-            addresses.putIfAbsent(controller.node(), controller.address());
+            addresses.useIfUnknown(controller.node(), controller.address());
             rumouredControllers.add(controller.node());
         }
     }

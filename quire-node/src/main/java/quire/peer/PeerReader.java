@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,8 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private final PeerLinks links;
-    private final @Nullable Link dialled;
+    private final boolean isDialled;
+    private final BiFunction<Channel, Greeting, Hearing> onGreeting;
     private final BitSet ignoredKinds = new BitSet();
     private @Nullable Member peer;
     private Hearing hearing = Hearing.NOTHING;
@@ -52,10 +54,10 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final CompletableFuture<@Nullable Void> settled = new CompletableFuture<>();
 
-    /** @param dialled the link that made this connection, or null if it was accepted */
-    PeerReader(PeerLinks links, @Nullable Link dialled) {
+    PeerReader(PeerLinks links, boolean isDialled, BiFunction<Channel, Greeting, Hearing> onGreeting) {
         this.links = links;
-        this.dialled = dialled;
+        this.isDialled = isDialled;
+        this.onGreeting = onGreeting;
     }
 
     /** For the engine's loop. Runs the task there once the connection has been greeted, and is on the loop that keeps it. */
@@ -67,7 +69,7 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        if (dialled == null) {
+        if (!isDialled) {
             return; // Its port has given it a deadline.
         }
         context.executor()
@@ -129,7 +131,7 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
         if (peer == null) {
             Greeting greeting = Greeting.read(body);
             peer = greeting.from();
-            hearing = links.onGreeting(context.channel(), greeting, dialled);
+            hearing = onGreeting.apply(context.channel(), greeting);
             settle(context.channel(), greeting.lane());
         } else if (hearing != Hearing.NOTHING) {
             deliver(peer, body);

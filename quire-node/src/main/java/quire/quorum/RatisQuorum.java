@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -18,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.Quorum;
 import quire.model.metadata.Address;
+import quire.model.metadata.Controllers;
 import quire.quorum.disk.ForeignDiskException;
 import quire.quorum.disk.LogEnd;
 import quire.quorum.disk.StoredLog;
@@ -209,6 +211,11 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         callers.updateAndGet(known -> known.with(node, clusterId));
     }
 
+    /** See {@link KnownClusterMembers#controllersElsewhere}. */
+    public void callersHaveControllers(Map<Long, List<Controllers.Seat>> byCluster) {
+        callers.updateAndGet(known -> known.withControllers(byCluster));
+    }
+
     /** For as long as its listener is stuck. A handover wouldn't do, since it could be elected again. */
     public void standAside(boolean isAside) {
         seating.links().standAside(isAside);
@@ -245,7 +252,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
      * They must still be a majority. What only the absent voters hold is lost, even if they come back.
      *
      * @param takeOver the id that voters without any are to go on with, or 0 for a new one
-     * @return false, having done nothing, if it isn't running, or that cluster is neither theirs nor has called any of them
+     * @return false, having done nothing, if it isn't running, or {@link VoteGateDriver#acceptLoss} refuses
      */
     public boolean acceptLoss(long takeOver) {
         return running instanceof VoterRun run && run.acceptLoss(takeOver);
@@ -383,7 +390,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
             }
             if (reviewed.elapsedTimeMs() > REVIEW_MILLIS) {
                 reviewed = Timestamp.currentTime();
-                seating.review(run.status().leaderId() != VoterReport.NO_LEADER);
+                seating.review(run.status());
                 VoterReserve.review(config.directory());
             }
             String wait = run.status().waitingFor();

@@ -33,6 +33,7 @@ import quire.storage.Store;
 public final class MetadataFeed {
     private static final int HELLO_TICKS = 2;
     private static final int PULL_PATIENCE_TICKS = Ticks.PER_SECOND;
+    private static final int OWN_CONTROLLERS_TICKS = Ticks.ofMillis(15_000);
     private static final int STALLED_TICKS = Ticks.ofMillis(3000);
 
     private final EngineConfig config;
@@ -44,7 +45,7 @@ public final class MetadataFeed {
     private final Telemetry telemetry;
     private final ClusterState.Observer topics;
     private final Runnable onAdvance;
-    private final Set<Integer> foreignVoters = new HashSet<>();
+    private final Set<Integer> foreignSeeds = new HashSet<>();
     private final LocalHistory history;
     private final OtherCopies otherCopies;
     /**
@@ -199,13 +200,16 @@ public final class MetadataFeed {
         return cluster.version() < offeredVersion && tick >= pullAgainTick;
     }
 
-    /** It takes most of the voters to show that this disk is the odd one out. */
+    /** It takes most of the seeds to show that this disk is the odd one out. Controllers that it knows besides them get time to answer. */
     public void onForeignNode(int id) {
-        List<Integer> voters = config.voters();
-        if (!isRegistered()
-                && voters.contains(id)
-                && foreignVoters.add(id)
-                && 2 * foreignVoters.size() > voters.size()) {
+        List<Integer> seeds = config.voters();
+        if (isRegistered() || !seeds.contains(id)) {
+            return;
+        }
+        foreignSeeds.add(id);
+        if (2 * foreignSeeds.size() > seeds.size()
+                && (seeds.containsAll(host.rumouredControllers())
+                        || (tick > OWN_CONTROLLERS_TICKS && offeredVersion == 0))) {
             host.fail(
                     "this data directory belongs to another cluster than the controllers given. Keep it, since it may hold the"
                             + " only copy of its messages, and check --data and --controllers here, and that the controllers have"

@@ -1,45 +1,69 @@
 package quire.quorum.gate;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.metadata.Controllers.Seat;
 
 /**
  * The nodes that have called this voter's node, and belong to a cluster already. Empty controllers have no other way to
  * tell a new cluster from one whose metadata they have lost. Immutable.
  *
  * @param hadTime whether a node that is running would have called by now
+ * @param controllersElsewhere for each of their clusters that may not have lost its metadata, the controllers that may hold it
  */
-public record KnownClusterMembers(boolean hadTime, SortedMap<Integer, Long> clusterByNode) {
-    public static final KnownClusterMembers AWAITED = new KnownClusterMembers(false, Collections.emptySortedMap());
+public record KnownClusterMembers(
+        boolean hadTime, SortedMap<Integer, Long> clusterByNode, Map<Long, List<Seat>> controllersElsewhere) {
+    public static final KnownClusterMembers AWAITED =
+            new KnownClusterMembers(false, Collections.emptySortedMap(), Map.of());
     public static final KnownClusterMembers NONE = AWAITED.inTime();
 
     public KnownClusterMembers inTime() {
-        return new KnownClusterMembers(true, clusterByNode);
+        return new KnownClusterMembers(true, clusterByNode, controllersElsewhere);
     }
 
     public KnownClusterMembers with(int node, long clusterId) {
         SortedMap<Integer, Long> next = new TreeMap<>(clusterByNode);
         next.put(node, clusterId);
-        return new KnownClusterMembers(hadTime, next);
+        return new KnownClusterMembers(hadTime, next, controllersElsewhere);
+    }
+
+    public KnownClusterMembers withControllers(Map<Long, List<Seat>> elsewhere) {
+        return new KnownClusterMembers(hadTime, clusterByNode, elsewhere);
+    }
+
+    /** As this voter or any other has found. */
+    Map<Long, List<Seat>> controllersElsewhereWith(VoterSurvey survey) {
+        Map<Long, List<Seat>> all = new TreeMap<>();
+        ofAll(survey).forEach(callers -> all.putAll(callers.controllersElsewhere));
+        return all;
+    }
+
+    /** Whether a cluster that may have a quorum calls every voter. They are then its nodes, and not a new cluster's. */
+    boolean areAllMissed(VoterSurvey survey) {
+        return ofAll(survey).noneMatch(callers -> callers.controllersElsewhere.isEmpty());
+    }
+
+    private Stream<KnownClusterMembers> ofAll(VoterSurvey survey) {
+        return Stream.concat(survey.answers().values().stream().map(VoterReport::callers), Stream.of(this));
     }
 
     boolean isEmpty() {
         return clusterByNode.isEmpty();
     }
 
-    /** Theirs, and those of the nodes that have called the other voters. */
-    Set<Long> clustersWith(VoterSurvey survey) {
-        Set<Long> clusters = new TreeSet<>(clusterByNode.values());
-        survey.answers()
-                .values()
-                .forEach(
-                        answer -> clusters.addAll(answer.callers().clusterByNode.values()));
+    /** The clusters that have called this voter or another, and have no controller elsewhere. */
+    Set<Long> orphanedClusters(VoterSurvey survey) {
+        Set<Long> clusters = new TreeSet<>();
+        ofAll(survey).forEach(callers -> clusters.addAll(callers.clusterByNode.values()));
+        clusters.removeAll(controllersElsewhereWith(survey).keySet());
         return clusters;
     }
 
@@ -47,7 +71,10 @@ public record KnownClusterMembers(boolean hadTime, SortedMap<Integer, Long> clus
         out.bool(hadTime)
                 .list(
                         clusterByNode.entrySet(),
-                        (caller, o) -> o.int32(caller.getKey()).int64(caller.getValue()));
+                        (caller, o) -> o.int32(caller.getKey()).int64(caller.getValue()))
+                .list(
+                        controllersElsewhere.entrySet(),
+                        (cluster, o) -> o.int64(cluster.getKey()).structs(cluster.getValue(), Seat::write));
     }
 
     static KnownClusterMembers read(ByteReader in) {
@@ -55,6 +82,9 @@ public record KnownClusterMembers(boolean hadTime, SortedMap<Integer, Long> clus
         SortedMap<Integer, Long> clusterByNode = new TreeMap<>();
         in.list(i -> Map.entry(i.int32(), i.int64()))
                 .forEach(caller -> clusterByNode.put(caller.getKey(), caller.getValue()));
-        return new KnownClusterMembers(hadTime, clusterByNode);
+        Map<Long, List<Seat>> elsewhere = new TreeMap<>();
+        in.list(i -> Map.entry(i.int64(), i.structs(Seat::read)))
+                .forEach(cluster -> elsewhere.put(cluster.getKey(), cluster.getValue()));
+        return new KnownClusterMembers(hadTime, clusterByNode, elsewhere);
     }
 }

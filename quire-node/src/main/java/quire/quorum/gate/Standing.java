@@ -9,8 +9,9 @@ import quire.model.codec.ByteWriter;
  *
  * @param term the highest that it may have acted in
  * @param ticket see {@link Roster.Seat}; none if the node can't take a seat
+ * @param isWhole whether its disk has lost nothing that it knows of
  */
-public record Standing(long clusterId, Roster roster, long term, boolean mayVote, long ticket) {
+public record Standing(long clusterId, Roster roster, long term, boolean mayVote, long ticket, boolean isWhole) {
     /** An accepted loss gives up the rosters that only absent voters knew, along with the rest of their history. */
     public boolean supersedes(Standing other) {
         if (roster.isNone() || roster.id() == other.roster.id()) {
@@ -30,10 +31,11 @@ public record Standing(long clusterId, Roster roster, long term, boolean mayVote
                 .struct(roster, Roster::write)
                 .int64(term)
                 .bool(mayVote)
-                .int64(ticket);
+                .int64(ticket)
+                .bool(isWhole);
     }
 
     public static Standing read(ByteReader in) {
-        return new Standing(in.int64(), in.struct(Roster::read), in.int64(), in.bool(), in.int64());
+        return new Standing(in.int64(), in.struct(Roster::read), in.int64(), in.bool(), in.int64(), in.bool());
     }
 }

@@ -157,9 +157,13 @@ public final class VoteGateDriver {
      * Covers only the voters that are held up now, so that it can't excuse a later start that nobody has judged.
      *
      * @param takeOver the id that voters without any are to go on with, or 0 for a new one
-     * @return false, having done nothing, if a voter knows another id, or no node of that cluster has called
+     * @return false, having done nothing, if a voter knows another id, or no node of that cluster has called, or the voters'
+     *     cluster may have a quorum elsewhere
      */
     public synchronized boolean acceptLoss(long takeOver) {
+        if (clusterId() == VoterReport.NO_CLUSTER && callers.get().areAllMissed(survey)) {
+            return false;
+        }
         if (takeOver != VoterReport.NO_CLUSTER) {
             if (!mayTakeOver(takeOver)) {
                 return false;
@@ -184,7 +188,7 @@ public final class VoteGateDriver {
         Set<Long> known = new HashSet<>(List.of(clusterId()));
         survey.answers().values().forEach(answer -> known.add(answer.clusterId()));
         known.remove(VoterReport.NO_CLUSTER);
-        return known.isEmpty() ? callers.get().clustersWith(survey).contains(id) : known.equals(Set.of(id));
+        return known.isEmpty() ? callers.get().orphanedClusters(survey).contains(id) : known.equals(Set.of(id));
     }
 
     /** Returns whether anything changed, in which case another review may get further. */

@@ -26,6 +26,11 @@ public final class WaitingReason {
     }
 
     private static String forCluster(VoterReport own, VoterSurvey survey, KnownClusterMembers callers) {
+        if (callers.areAllMissed(survey)) {
+            return "this disk is empty, and " + elsewhere(callers, survey)
+                    + ". This node joins that cluster once it reaches one of them, and most of the nodes in its --controllers."
+                    + " Start those that are down, or list running nodes of that cluster there";
+        }
         if (!survey.allAnswered()) {
             return "waiting for " + controllers(survey.silent())
                     + ": this disk is empty, and it takes all controllers to found a cluster, or a majority to show one."
@@ -46,15 +51,30 @@ public final class WaitingReason {
     }
 
     private static String aboutCallers(KnownClusterMembers callers, VoterSurvey survey) {
+        String others = elsewhere(callers, survey);
+        String warning =
+                others.isEmpty() ? "" : ". Note that " + others + ". To join it, list its nodes in --controllers";
         if (callers.isEmpty()) {
-            return "";
+            return warning;
         }
-        String choices = callers.clustersWith(survey).stream()
+        String choices = callers.orphanedClusters(survey).stream()
                 .map(id -> "--cluster-id " + id)
                 .collect(Collectors.joining(" or "));
         return ", though nodes " + callers.clusterByNode().keySet()
-                + " belong to a cluster already. Accepting the loss founds a new cluster without those nodes."
-                + " With " + choices + " it takes over theirs instead, and they set all their messages aside";
+                + " belong to a cluster already. Accepting the loss founds a new cluster without those nodes"
+                + (choices.isEmpty()
+                        ? ""
+                        : ". With " + choices + " it takes over theirs instead, and they set all their messages aside")
+                + warning;
+    }
+
+    private static String elsewhere(KnownClusterMembers callers, VoterSurvey survey) {
+        return callers.controllersElsewhereWith(survey).values().stream()
+                .map(seats -> seats.stream()
+                        .map(seat -> seat.node() + "@" + seat.address())
+                        .collect(Collectors.joining(
+                                ", ", "a cluster that calls here may still have controllers at ", "")))
+                .collect(Collectors.joining(", and "));
     }
 
     private static String forWitnesses(VoterReport own, VoterSurvey everyone) {

@@ -8,7 +8,7 @@ import quire.quorum.QuorumConfig.Voter;
 import quire.quorum.gate.Roster;
 
 /** Where the quorum finds a node. The settings win, so that an operator can move a cluster, unless the roster calls them outdated. */
-public record AddressBook(QuorumConfig config, NodeKnowledge node) {
+public record AddressBook(QuorumConfig config, NodeKnowledge node, MovedVoters moved) {
     /** The roster, or for a disk that has served under none, the one that it would found or join. */
     public Roster orPresumed(Roster roster) {
         if (!roster.isNone()) {
@@ -27,6 +27,7 @@ public record AddressBook(QuorumConfig config, NodeKnowledge node) {
         int id = seat.voter().id();
         return find(config.voters(), id)
                 .filter(listed -> !seat.outdated().contains(listed))
+                .or(() -> moved.addressOf(id))
                 .or(() -> seat.voter().host().isEmpty() ? find(node.controllers(), id) : Optional.empty())
                 .orElse(seat.voter());
     }
@@ -40,6 +41,16 @@ public record AddressBook(QuorumConfig config, NodeKnowledge node) {
                         node.registered(id))
                 .flatMap(Optional::stream)
                 .filter(voter -> !voter.host().isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    /** Where else a silent voter may be. None of it is believed until the voter has answered there. */
+    List<Voter> leadsTo(Roster.Seat seat) {
+        int id = seat.voter().id();
+        return Stream.of(moved.lastCalledFrom(id), node.advertised(id), find(node.controllers(), id))
+                .flatMap(Optional::stream)
+                .filter(lead -> !lead.equals(addressOf(seat)))
                 .distinct()
                 .toList();
     }

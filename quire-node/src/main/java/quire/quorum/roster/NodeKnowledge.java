@@ -13,4 +13,9 @@ public interface NodeKnowledge {
     List<Voter> controllers();
 
     Optional<Voter> registered(int node);
+
+    /** Where a process with that id last said that it is, on the peer port. */
+    default Optional<Voter> advertised(int node) {
+        return Optional.empty();
+    }
 }

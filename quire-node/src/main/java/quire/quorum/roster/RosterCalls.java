@@ -13,9 +13,19 @@ import quire.quorum.transport.QuorumFrame;
 import quire.quorum.transport.VoterLinks;
 
 /** The two questions that nodes ask each other whatever their rosters. Both block. */
-public record RosterCalls(int self, VoterLinks links) {
+public record RosterCalls(Voter caller, VoterLinks links) {
+    int self() {
+        return caller.id();
+    }
+
+    /** The question says where this node is, in case it has moved. */
     Standing standingOf(Voter node, Standing own) throws IOException {
-        return call(node, QuorumFrame.Kind.STANDING, own, QuorumFrame.EMPTY).struct(Standing::read);
+        return call(
+                        node,
+                        QuorumFrame.Kind.STANDING,
+                        own,
+                        new ByteWriter().struct(caller, Voter::write).toArray())
+                .struct(Standing::read);
     }
 
     /** Any snapshot that a node holds under a roster has all that earlier rosters committed. The founders began with nothing. */
@@ -45,7 +55,13 @@ public record RosterCalls(int self, VoterLinks links) {
         QuorumFrame reply = links.call(
                 node,
                 new QuorumFrame(
-                        kind, self, node.id(), under.clusterId(), under.roster().id(), 0, body));
+                        kind,
+                        self(),
+                        node.id(),
+                        under.clusterId(),
+                        under.roster().id(),
+                        0,
+                        body));
         if (reply.kind() != QuorumFrame.Kind.ANSWER) {
             throw new IOException("it is not ready");
         }

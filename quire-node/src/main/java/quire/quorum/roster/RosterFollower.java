@@ -36,7 +36,7 @@ public final class RosterFollower implements AutoCloseable {
     private final AddressBook book;
     private final RosterCalls calls;
     private final Owner owner;
-    private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
+    private final Set<Voter> beingAsked = ConcurrentHashMap.newKeySet();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("quorum-roster").factory());
@@ -47,7 +47,7 @@ public final class RosterFollower implements AutoCloseable {
         this.owner = owner;
     }
 
-    /** For a voter that has no leader, since every other member of its roster may be gone for good. */
+    /** For a voter whose roster may be outdated, since all its other members may be gone for good, or as outdated. */
     public void askAround(Roster own) {
         book.witnesses(own).stream().filter(node -> !own.has(node.id())).forEach(node -> ask(node, false));
     }
@@ -65,24 +65,38 @@ public final class RosterFollower implements AutoCloseable {
     }
 
     public void ask(Voter node, boolean hasCalled) {
-        if (beingAsked.add(node.id())) {
+        ask(node, (theirs, _) -> adoptIfDue(node, theirs, hasCalled));
+    }
+
+    /** Finds out whether a silent voter has moved. */
+    void lookFor(Roster.Seat seat) {
+        book.leadsTo(seat)
+                .forEach(lead -> ask(lead, (theirs, own) -> book.moved().onAnswer(lead, theirs, own)));
+    }
+
+    private interface AnswerHandler {
+        void accept(Standing theirs, Standing own) throws IOException;
+    }
+
+    private void ask(Voter node, AnswerHandler handler) {
+        if (beingAsked.add(node)) {
             try {
-                threads.execute(() -> follow(node, hasCalled));
+                threads.execute(() -> call(node, handler));
             } catch (RejectedExecutionException _) {
                 // Closed.
             }
         }
     }
 
-    private void follow(Voter node, boolean hasCalled) {
+    private void call(Voter node, AnswerHandler handler) {
         try {
             if (owner.standing() instanceof Standing own) {
-                adoptIfDue(node, calls.standingOf(node, own), hasCalled);
+                handler.accept(calls.standingOf(node, own), own);
             }
         } catch (IOException | MalformedException e) {
             LOG.debug("Could not learn node {}'s roster: {}", node.id(), e.toString());
         } finally {
-            beingAsked.remove(node.id());
+            beingAsked.remove(node);
         }
     }
 

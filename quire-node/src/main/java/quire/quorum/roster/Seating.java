@@ -3,8 +3,10 @@ package quire.quorum.roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,6 +15,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.quorum.QuorumConfig;
 import quire.quorum.QuorumConfig.Voter;
+import quire.quorum.QuorumStatus;
 import quire.quorum.disk.DiskState;
 import quire.quorum.disk.Succession;
 import quire.quorum.disk.VoterDisk;
@@ -50,11 +53,11 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         this.config = config;
         this.run = run;
         this.onSuccession = onSuccession;
-        book = new AddressBook(config, node);
+        book = new AddressBook(config, node, new MovedVoters(node));
         ticket = new Ticket(config.directory());
         roster = book.orPresumed(storedRoster(config));
         links = new VoterLinks(config, this::onReply);
-        calls = new RosterCalls(config.nodeId(), links);
+        calls = new RosterCalls(config.self(), links);
         follower = new RosterFollower(book, calls, this);
         snapshots = new SnapshotSource(VoterDisk.snapshots(config.directory()));
     }
@@ -106,6 +109,7 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
                     config.directory(),
                     isWhole || next.roster().knowsDiskOf(config.nodeId(), given) ? DiskState.KEPT : DiskState.LOST);
             identity = VoterDisk.prepare(config, false);
+            book.moved().forget();
             admittedToRoster = isAdmitted ? next.roster().id() : 0;
             LOG.info("The controllers are now nodes {}", next.roster().ids());
         }
@@ -134,9 +138,15 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
     }
 
     /** Call about once a second. */
-    public void review(boolean hasLeader) {
+    public void review(QuorumStatus status) {
+        boolean hasLeader = status.leaderId() != VoterReport.NO_LEADER;
+        Set<Integer> silent = new HashSet<>(roster.ids());
+        silent.remove(config.nodeId());
+        silent.removeAll(status.logEndByVoter().keySet());
+        book.moved().review(silent, hasLeader);
         links.reseat(voters());
-        if (!hasLeader) {
+        silent.forEach(voter -> roster.seat(voter).ifPresent(follower::lookFor));
+        if (!hasLeader || book.node().controllers().stream().anyMatch(named -> !roster.has(named.id()))) {
             follower.askAround(roster);
         }
     }
@@ -180,7 +190,8 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
                 own.roster(),
                 Math.max(own.termFloor(), report.map(VoterReport::term).orElse(0L)),
                 report.filter(latest -> latest.stage() == VoteGate.Stage.OPEN).isPresent(),
-                hasSeat() || canTakeSeat() ? ticket.value() : Roster.NO_TICKET);
+                hasSeat() || canTakeSeat() ? ticket.value() : Roster.NO_TICKET,
+                own.disk() == DiskState.KEPT);
     }
 
     /** Ratis takes a path with a comma for a list of directories. */
@@ -204,9 +215,15 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         if (request.to() != config.nodeId() || !(standing() instanceof Standing own)) {
             return Optional.of(request.refusal());
         }
-        if (kind == QuorumFrame.Kind.SURVEY) {
+        if (kind == QuorumFrame.Kind.SURVEY || (kind == QuorumFrame.Kind.STANDING && request.body().length > 0)) {
             Voter said = new ByteReader(request.body()).struct(Voter::read);
-            follower.calledBy(new Voter(request.from(), said.host(), said.port()), roster);
+            var caller = new Voter(request.from(), said.host(), said.port());
+            if (request.clusterId() == own.clusterId() && roster.has(caller.id())) {
+                book.moved().calledBy(caller);
+            }
+            if (kind == QuorumFrame.Kind.SURVEY) {
+                follower.calledBy(caller, roster);
+            }
         }
         byte[] body = kind == QuorumFrame.Kind.COPY ? copy(request, own) : QuorumFrame.EMPTY;
         if (kind == QuorumFrame.Kind.STANDING) {

@@ -349,7 +349,7 @@ final class ModelQuorum {
         }
 
         Standing standing() {
-            return new Standing(1, disk.roster(), disk.term(), gate.stage() == VoteGate.Stage.OPEN, ticket);
+            return new Standing(1, disk.roster(), disk.term(), gate.stage() == VoteGate.Stage.OPEN, ticket, false);
         }
 
         /** It may arrive at once, or after any number of later starts. */

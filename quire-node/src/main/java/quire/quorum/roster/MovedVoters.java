@@ -1,0 +1,69 @@
+package quire.quorum.roster;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import quire.quorum.QuorumConfig.Voter;
+import quire.quorum.gate.Roster;
+import quire.quorum.gate.Standing;
+
+/**
+ * The voters that were found at other addresses than their roster's, as after a move of the whole cluster. Only a leader can change the
+ * roster, and there is none until they have found each other. Any thread may call it.
+ *
+ * <p>Two processes must never share a seat. So a voter is taken to have moved only while it is silent at its old address, and only to
+ * where the metadata has it or, with no leader, to where it has itself called from with the seat's whole disk.
+ */
+final class MovedVoters {
+    private final NodeKnowledge node;
+    private final Map<Integer, Voter> found = new ConcurrentHashMap<>();
+    private final Map<Integer, Voter> callers = new ConcurrentHashMap<>();
+    private final Set<Integer> justFound = ConcurrentHashMap.newKeySet();
+    private volatile Set<Integer> silent = Set.of();
+    private volatile boolean hasLeader;
+
+    MovedVoters(NodeKnowledge node) {
+        this.node = node;
+    }
+
+    Optional<Voter> addressOf(int voter) {
+        return Optional.ofNullable(found.get(voter));
+    }
+
+    /** With TLS, the quorum's port has held the caller to a host that its id is known at. */
+    void calledBy(Voter caller) {
+        callers.put(caller.id(), caller);
+    }
+
+    Optional<Voter> lastCalledFrom(int voter) {
+        return Optional.ofNullable(callers.get(voter));
+    }
+
+    /** One that has fallen silent again may return at its roster's address. */
+    void review(Set<Integer> silentNow, boolean hasLeaderNow) {
+        found.keySet().removeIf(voter -> !justFound.remove(voter) && silentNow.contains(voter));
+        silent = silentNow;
+        hasLeader = hasLeaderNow;
+    }
+
+    void onAnswer(Voter at, Standing theirs, Standing own) {
+        boolean isVouchedFor =
+                node.controllers().contains(at) || (!hasLeader && theirs.isWhole() && at.equals(callers.get(at.id())));
+        if (isVouchedFor
+                && silent.contains(at.id())
+                && theirs.clusterId() == own.clusterId()
+                && theirs.roster().id() == own.roster().id()
+                && own.roster().seat(at.id()).orElse(null) instanceof Roster.Seat seat
+                && !seat.voter().equals(at)
+                && !seat.outdated().contains(at)) {
+            justFound.add(at.id());
+            found.put(at.id(), at);
+        }
+    }
+
+    /** A new roster has the addresses that its voters were found at. */
+    void forget() {
+        found.clear();
+    }
+}
