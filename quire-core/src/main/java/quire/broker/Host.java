@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.model.Network;
 import quire.model.metadata.Build;
+import quire.model.metadata.Controllers;
 import quire.model.metadata.MetadataPosition;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.Topology;
@@ -72,4 +73,7 @@ public interface Host extends Network {
 
     /** The node can't safely go on. The reason is one line for the operator. */
     void fail(String reason);
+
+    /** For {@link #rumouredControllers} after a restart. It is told of them with all new metadata. */
+    default void saveControllers(List<Controllers.Seat> controllers) {}
 }

@@ -357,7 +357,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public void topologyChanged(Topology topology) {
         links.topologyChanged(topology);
-        controllersFile.keep(engine.cluster().controllers().voters(), maintenance);
+    }
+
+    @Override
+    public void saveControllers(List<Controllers.Seat> controllers) {
+        controllersFile.keep(controllers, maintenance);
     }
 
     @Override

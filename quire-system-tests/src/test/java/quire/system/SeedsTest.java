@@ -74,7 +74,7 @@ class SeedsTest {
     void theWholeClusterMovesThoughNoControllerIsASeed() {
         cluster.quireWithInput("paid\n", "produce", "orders").checked();
         setControllers("4,5,6");
-        cluster.killAll();
+        cluster.nodes().forEach(NodeProcess::terminate);
         cluster.nodes().forEach(node -> node.moveTo(cluster.sparePort()));
 
         cluster.startStopped();

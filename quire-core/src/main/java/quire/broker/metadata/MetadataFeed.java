@@ -311,6 +311,7 @@ public final class MetadataFeed {
             amendments = CatalogAmendments.NONE;
             history.advanced();
         }
+        host.saveControllers(cluster.controllers().voters());
         onAdvance.run();
     }
 }

@@ -209,21 +209,20 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
     /** Nothing if the request is for this roster's voter. */
     public Optional<QuorumFrame> answer(QuorumFrame request) throws IOException {
         QuorumFrame.Kind kind = request.kind();
+        if ((kind == QuorumFrame.Kind.SURVEY || kind == QuorumFrame.Kind.STANDING)
+                && request.body().length > 0
+                && roster.has(request.from())
+                && request.rosterId() == roster.id()) {
+            book.moved().calledBy(callerOf(request));
+        }
         if (request.rosterId() == roster.id() && kind != QuorumFrame.Kind.STANDING && kind != QuorumFrame.Kind.COPY) {
             return Optional.empty();
         }
         if (request.to() != config.nodeId() || !(standing() instanceof Standing own)) {
             return Optional.of(request.refusal());
         }
-        if (kind == QuorumFrame.Kind.SURVEY || (kind == QuorumFrame.Kind.STANDING && request.body().length > 0)) {
-            Voter said = new ByteReader(request.body()).struct(Voter::read);
-            var caller = new Voter(request.from(), said.host(), said.port());
-            if (request.clusterId() == own.clusterId() && roster.has(caller.id())) {
-                book.moved().calledBy(caller);
-            }
-            if (kind == QuorumFrame.Kind.SURVEY) {
-                follower.calledBy(caller, roster);
-            }
+        if (kind == QuorumFrame.Kind.SURVEY) {
+            follower.calledBy(callerOf(request), roster);
         }
         byte[] body = kind == QuorumFrame.Kind.COPY ? copy(request, own) : QuorumFrame.EMPTY;
         if (kind == QuorumFrame.Kind.STANDING) {
@@ -240,6 +239,11 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
                 own.roster().id(),
                 0,
                 body));
+    }
+
+    private static Voter callerOf(QuorumFrame request) {
+        Voter said = new ByteReader(request.body()).struct(Voter::read);
+        return new Voter(request.from(), said.host(), said.port());
     }
 
     private byte[] copy(QuorumFrame request, Standing own) throws IOException {
