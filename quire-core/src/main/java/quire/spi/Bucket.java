@@ -25,4 +25,9 @@ public interface Bucket extends ByteRanges {
 
     /** The objects under another prefix of the same store, which is empty or ends in a slash. */
     Bucket under(String prefix);
+
+    /** How far the store's clock is ahead of this node's, by its answers so far. 0 if they agree, or if it doesn't tell its time. */
+    default long clockAheadMillis() {
+        return 0;
+    }
 }

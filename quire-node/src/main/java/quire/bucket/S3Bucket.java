@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,13 +45,15 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final BucketAddress address;
     private final S3Client client;
     private final ExecutorService threads;
+private final StoreClock clock;
 
     /** @param deadline for a whole call, which is tried once */
     public S3Bucket(BucketAddress address, AwsCredentialsProvider keys, Duration deadline) {
         this.address = address;
         this.threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofVirtual().name("bucket").factory());
-        this.client = S3Client.builder()
+        this.clock = new StoreClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis);
+this.client = S3Client.builder()
                 .endpointOverride(address.endpoint())
                 .region(Region.of(address.region()))
                 .credentialsProvider(keys)
@@ -65,7 +68,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .connectionTimeout(deadline.dividedBy(4))
                         .socketTimeout(deadline.dividedBy(2)))
                 .overrideConfiguration(call -> call.apiCallTimeout(deadline)
-                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .retryStrategy(AwsRetryStrategy.doNotRetry()).addExecutionInterceptor(clock)
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
     }
@@ -75,7 +78,11 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                 new BucketAddress(other.address.endpoint(), other.address.region(), other.address.name(), prefix);
         this.client = other.client;
         this.threads = other.threads;
-    }
+this.clock = other.clock;
+}
+
+@Override
+public long clockAheadMillis() { return clock.aheadMillis(); }
 
     @Override
     public Bucket under(String prefix) {

@@ -105,9 +105,11 @@ final class BackupWorkload implements Workload {
             return;
         }
         Remains.Restored restored =
-                remains.restore(-cluster.blueprint.seed, OptionalLong.empty(), BackupWorkload::keepingAll);
+                remains.restore(remains.successor(-cluster.blueprint.seed), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+// Any partition may have been in a journal that has no backup. A named topic isn't excused, since only what it still held is checked.
+long completeMillis = restored.missing().stream().anyMatch(line -> line.startsWith("journal ")) ? 0 : restored.completeMillis();
         long completeAt =
-                (restored.completeMillis() - cluster.wallMillis()) * World.MILLI + world.now() - 5 * World.MILLI;
+                (completeMillis - cluster.wallMillis()) * World.MILLI + world.now() - 5 * World.MILLI;
         world.note(() -> "PHASE restored, and said to be complete up to " + completeAt / 1e6);
         Map<Long, NavigableMap<Long, KeyedRecord>> read = readAll(restored.cluster());
         held.forEach(each -> check(each, read.getOrDefault(each.partition().id(), new TreeMap<>()), completeAt));
@@ -117,7 +119,7 @@ final class BackupWorkload implements Workload {
     }
 
     /** Otherwise retention and compaction would go on, and hide a loss. */
-    private static RestoreStep keepingAll(RestoreStep step) {
+    static RestoreStep keepingAll(RestoreStep step) {
         return step instanceof RestoreStep.AddRows(CatalogImage.Rows rows)
                 ? new RestoreStep.AddRows(new CatalogImage.Rows(
                         rows.topics().stream()

@@ -1,12 +1,16 @@
 package quire.simulator;
 
+import java.util.function.LongSupplier;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.spi.Bucket;
 
 /** One process's way to the bucket. What it has sent takes effect even if it ends, but answers wait for its thread. */
-record BucketLink(Bucket bucket, Lane answers) implements Bucket {
+record BucketLink(Bucket bucket, Lane answers, LongSupplier nodeAheadMillis) implements Bucket {
+@Override
+public long clockAheadMillis() { return -nodeAheadMillis.getAsLong(); }
+
     @Override
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
         return deliver(bucket.put(key, parts));
@@ -29,7 +33,7 @@ record BucketLink(Bucket bucket, Lane answers) implements Bucket {
 
     @Override
     public Bucket under(String prefix) {
-        return new BucketLink(bucket.under(prefix), answers);
+        return new BucketLink(bucket.under(prefix), answers, nodeAheadMillis);
     }
 
     private <T> CompletableFuture<T> deliver(CompletableFuture<T> answer) {

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.feature.tiering.backup.Restore;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +31,7 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
     private static final Duration LIMIT = ofSeconds(100);
 
     /** @param completeMillis the wall time before which the restore says that it has every message */
-    record Restored(SimulatedCluster cluster, long completeMillis) {}
+    record Restored(SimulatedCluster cluster, long completeMillis, List<String> missing) {}
 
     static Remains of(SimulatedCluster cluster) {
         String prefix = OLD_PREFIXES + cluster.blueprint.clusterId + "/";
@@ -50,20 +51,28 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
         return objects.keySet().stream().anyMatch(key -> key.startsWith(prefix) && key.contains("/catalog/"));
     }
 
-    /** Runs {@code quire restore} on a new cluster, and kills a node in the middle of that. */
-    Restored restore(long seed, OptionalLong asOfMillis, UnaryOperator<RestoreStep> meddling) {
+    /** A new, empty cluster with the same bucket. */
+SimulatedCluster successor(long seed) {
         Blueprint blueprint = SimulatedCluster.withNodes(3).seed(seed).bucket(settings);
         blueprint.clusterId = clusterId + 1;
         SimulatedCluster cluster = blueprint.start();
         cluster.setWallClock(Instant.ofEpochMilli(wallMillis).minus(cluster.elapsed()));
         cluster.bucket().objects().putAll(objects);
-        long completeMillis = backups(cluster)
-                .restore(new Errand(cluster, meddling), prefix, asOfMillis)
-                .run();
+        return cluster;
+    }
+
+    Restored restore(long seed, OptionalLong asOfMillis, UnaryOperator<RestoreStep> meddling) {
+        return restore(successor(seed), asOfMillis, false, meddling);
+    }
+
+    /** Runs {@code quire restore}, and kills a node in the middle of that. */
+    Restored restore(SimulatedCluster cluster, OptionalLong asOfMillis, boolean acceptsMissing, UnaryOperator<RestoreStep> meddling) {
+        Restore restore = backups(cluster).restore(new Errand(cluster, meddling), prefix, asOfMillis, acceptsMissing);
+        long completeMillis = restore.run();
         cluster.runUntil(cluster::hasEndedAnAudit, LIMIT);
         cluster.runFor(ofSeconds(1));
         cluster.healAndSettle();
-        return new Restored(cluster, completeMillis);
+        return new Restored(cluster, completeMillis, requireNonNull(restore.plan()).missing());
     }
 
     /** As {@code quire tier take-over}. */

@@ -1,5 +1,6 @@
 package quire.cli.operate;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +45,9 @@ public final class RestoreCommand implements Runnable {
     @Nullable
     Instant asOf;
 
+@Option(names = "--accept-missing", description = "Go on even if messages from before the stated time may be missing. Without it, the command names their topics and changes nothing.")
+boolean acceptsMissing;
+
     @Mixin
     ClusterApi api;
 
@@ -53,25 +57,28 @@ public final class RestoreCommand implements Runnable {
     @Override
     public void run() {
         RestoreReport report = api.call(node -> {
-            node.startRestore(prefix, asOf);
+            node.startRestore(prefix, asOf, acceptsMissing);
             return Poll.forValue(LIMIT, () -> Optional.of(progress(node)).filter(RestoreReport::isDone))
                     .orElseThrow(() ->
                             new CommandFailure("the restore is still running; `quire status` shows when it has ended"));
         });
+        String missing = report.missing().stream().map(line -> "\n  " + line).collect(Collectors.joining());
         if (!report.failure().isEmpty()) {
-            throw new CommandFailure("can't restore: " + report.failure());
+            throw new CommandFailure("can't restore: " + report.failure() + (missing.isEmpty() || acceptsMissing ? "" : """
+                    :%s
+                    To take other backups, give --as-of. Those from before a deletion that is listed here are `--as-of %s`.
+                    To restore these backups without those messages, add --accept-missing.""".formatted(missing, report.completeBefore())));
         }
         output.print(report, () -> """
                 Restored %d tenants, and %d topics with %d partitions and %s of messages.
-                Every message that was acknowledged before %s is there, but for topics that keep theirs no longer than bucket.local.seconds.
+                Every message that was acknowledged before %s is there, but for topics that keep theirs no longer than bucket.local.seconds.%s
                 Each partition's offsets jump at its next write. Keep the prefix '%s': the messages stay there.
                 Nothing is erased there until you run `quire tier take-over`.""".formatted(
                         report.tenants(),
                         report.topics(),
                         report.partitions(),
                         Table.bytes(report.bytes()),
-                        report.completeBefore(),
-                        prefix));
+                        report.completeBefore(), missing.isEmpty() ? "" : " You have accepted that these may lack some too:" + missing, prefix));
     }
 
     private static RestoreReport progress(ApiClient node) {

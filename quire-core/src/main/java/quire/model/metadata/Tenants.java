@@ -24,7 +24,14 @@ public final class Tenants {
         this.shelves = shelves;
     }
 
-    private void noteChange(String name) {
+    /** Those of a backup, which belong to no catalog. */
+public static Tenants of(List<Tenant> rows) {
+var tenants = new Tenants(new ShelfRevisions());
+rows.forEach(row -> tenants.put(row, ClusterState.Observer.NONE));
+return tenants;
+}
+
+private void noteChange(String name) {
         shelves.raise(name);
         version++;
     }

@@ -104,7 +104,7 @@ public final class BucketRoutes {
                     ApiException.CONFLICT,
                     "this node is running a restore already; `quire status` shows when it has ended");
         }
-        restore = new RestoreRun(node.broker(), prefix, asOf);
+        restore = new RestoreRun(node.broker(), prefix, asOf, request.flag("accept-missing"));
         request.pass().audit("Restore " + prefix, "begun");
         Thread.startVirtualThread(restore);
         return restoreProgress();

@@ -1,5 +1,6 @@
 package quire.http.admin;
 
+import quire.feature.tiering.backup.RestorePlan;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -31,28 +32,26 @@ final class RestoreRun implements Runnable {
     private final Restore restore;
     private volatile @Nullable RestoreReport outcome;
 
-    RestoreRun(Broker broker, String prefix, OptionalLong asOfMillis) {
+    RestoreRun(Broker broker, String prefix, OptionalLong asOfMillis, boolean acceptsMissing) {
         this.broker = broker;
         this.prefix = prefix;
-        this.restore = broker.service(BackupService.class).restore(new BlockingErrand(broker), prefix, asOfMillis);
+        this.restore = broker.service(BackupService.class).restore(new BlockingErrand(broker), prefix, asOfMillis, acceptsMissing);
     }
 
     RestoreReport report() {
-        return outcome instanceof RestoreReport ended ? ended : report(false, "", null);
+        return outcome instanceof RestoreReport ended ? ended : report(false, "");
     }
 
-    private RestoreReport report(boolean isDone, String failure, @Nullable Instant completeBefore) {
-        SavedCatalog saved = restore.catalog();
-        CatalogImage.Rows rows = saved == null ? CatalogImage.Rows.NONE : saved.rows();
+    private RestoreReport report(boolean isDone, String failure) {
+RestorePlan plan = restore.plan();
+CatalogImage.Rows rows = plan == null ? CatalogImage.Rows.NONE : plan.catalog().rows();
         List<Topic> topics = rows.topics().stream()
                 .filter(topic -> !topic.name().equals(Topic.GROUPS))
                 .toList();
         return new RestoreReport(
                 isDone,
                 failure,
-                saved == null
-                        ? 0
-                        : Math.max(saved.journals().size(), restore.loaded().size()),
+                plan == null ? 0 : plan.journals().size(),
                 restore.loaded().size(),
                 (int) rows.tenants().stream()
                         .filter(tenant -> !tenant.deleted() && !tenant.name().equals(Tenant.DEFAULTS))
@@ -60,19 +59,19 @@ final class RestoreRun implements Runnable {
                 topics.size(),
                 topics.stream().mapToLong(Topic::partitionCount).sum(),
                 restore.loaded().stream().mapToLong(BackupLoaded::bytes).sum(),
-                completeBefore == null ? null : completeBefore.toString());
+                plan == null ? null : Instant.ofEpochMilli(plan.completeMillis()).truncatedTo(ChronoUnit.SECONDS).toString(), plan == null ? List.of() : plan.missing());
     }
 
     @Override
     public void run() {
         try {
-            long completeMillis = restore.run();
+            restore.run();
             awaitAudit();
-            outcome = report(true, "", Instant.ofEpochMilli(completeMillis).truncatedTo(ChronoUnit.SECONDS));
+            outcome = report(true, "");
             LOG.info("Restored from the prefix '{}': {}", prefix, outcome);
         } catch (RuntimeException e) {
             LOG.error("The restore from the prefix '{}' has stopped: {}", prefix, Failures.describe(e));
-            outcome = report(true, Failures.describe(e), null);
+            outcome = report(true, Failures.describe(e));
         }
     }
 

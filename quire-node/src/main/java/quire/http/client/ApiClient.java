@@ -171,11 +171,11 @@ public final class ApiClient {
         return Json.read(call("POST", "api/tier/take-over"), Boolean.class);
     }
 
-    public void startRestore(String prefix, @Nullable Instant asOf) throws IOException {
+    public void startRestore(String prefix, @Nullable Instant asOf, boolean acceptsMissing) throws IOException {
         call(
                 "POST",
                 "api/restore?prefix=" + URLEncoder.encode(prefix, StandardCharsets.UTF_8)
-                        + (asOf == null ? "" : "&as-of=" + asOf.toEpochMilli()));
+                        + (acceptsMissing ? "&accept-missing=true" : "") + (asOf == null ? "" : "&as-of=" + asOf.toEpochMilli()));
     }
 
     public RestoreReport restoreProgress() throws IOException {

@@ -103,6 +103,12 @@ public final class BackupFolder {
                         : failedFuture(failure));
     }
 
+    /** The same, but empty if none is intact. */
+    <T> CompletableFuture<Optional<Found<T>>> readAny(List<BackupName> names, Function<ByteReader, T> reader) {
+        return readFirst(names, reader).exceptionallyCompose(failure ->
+                Failures.isLoss(failure) ? completedFuture(Optional.empty()) : failedFuture(failure));
+    }
+
     /** Of names that are in order: the one that was the newest at that time, and those before it. Only the first is still needed. */
     static List<BackupName> madeBy(Collection<BackupName> names, long steadyMillis) {
         return names.stream()

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.partition.Partition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -33,19 +34,20 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
     private static final int BYTES_PER_ENTRY = 256 << 10;
 
     /** Empty if this node couldn't, and the question should be put again. Without the restored topics, it would delete their pieces. */
-    CompletableFuture<Optional<BackupLoaded>> load(long callId) {
+    CompletableFuture<Optional<BackupLoaded>> load(RestoreMessage.LoadBackup request) {
+long callId = request.id();
         return node.barrier()
                 .sync()
                 .thenCompose(isCurrent ->
                         isCurrent && node.cluster().restoration().isUnderWay()
-                                ? find(node.cluster().restoration())
+                                ? find(node.cluster().restoration(), request.backup())
                                         .thenComposeAsync(found -> commit(found, callId), node.engine())
                                 : completedFuture(Optional.empty()))
                 .exceptionally(failure ->
                         Optional.of(new BackupLoaded(callId, Failures.describe(failure), CommitFloor.NONE, 0, 0)));
     }
 
-    private CompletableFuture<Optional<Found<Manifest>>> find(Restoration restoration) {
+    private CompletableFuture<Optional<Found<Manifest>>> find(Restoration restoration, String wanted) {
         BucketService bucket = node.service(BucketService.class);
         Restoration.Source source = restoration.sources().getFirst();
         var folder = BackupFolder.ofJournal(
@@ -53,16 +55,14 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
         return folder.list()
                 .thenCompose(names -> folder.readFirst(
                         names.stream()
-                                .filter(name -> name.wallMillis() <= restoration.asOfMillis())
+                                .filter(name -> wanted.isEmpty() ? name.wallMillis() <= restoration.asOfMillis() : name.text().equals(wanted))
                                 .toList(),
                         Manifest::read));
     }
 
     private CompletableFuture<Optional<BackupLoaded>> commit(Optional<Found<Manifest>> found, long callId) {
-        if (found.isEmpty()) {
-            return completedFuture(Optional.of(new BackupLoaded(callId, "", CommitFloor.NONE, 0, 0)));
-        }
-        if (!log.isOpen() || !node.cluster().restoration().isUnderWay()) {
+        // The restore has read it, so a listing that lacks it is wrong.
+if (found.isEmpty() || !log.isOpen() || !node.cluster().restoration().isUnderWay()) {
             return completedFuture(Optional.empty());
         }
         BackupName name = found.get().name();
@@ -76,12 +76,17 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                         .mapToLong(piece -> piece.extent().retainedBytes())
                         .sum());
         if (journal.replica().state().machine(Tiers.TYPE).map().version() > 0) {
-            return completedFuture(Optional.of(loaded));
+            return completedFuture(Optional.of(holdsAllOf(manifest) ? loaded : new BackupLoaded(callId, "an earlier try has loaded an older one; begin again with a new cluster", CommitFloor.NONE, 0, 0)));
         }
         journal.raiseClockTo(name.steadyMillis() + 1);
         entriesOf(manifest, journal.replica().state()).forEach(log::appendControl);
         return log.appendControl(manifest.tiers())
                 .thenApply(outcome -> Optional.of(loaded).filter(_ -> outcome == Outcome.OK));
+    }
+
+    private boolean holdsAllOf(Manifest manifest) {
+        return manifest.pieces().stream()
+                .allMatch(saved -> !(journal.replica().state().partition(saved.id()) instanceof Partition held) || held.nextOffset() >= saved.extent().endOffset());
     }
 
     /** All but the last, which gives the map its runs and so marks the journal as loaded. */

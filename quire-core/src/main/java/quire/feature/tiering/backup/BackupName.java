@@ -13,7 +13,7 @@ import quire.feature.tiering.object.Place;
  * @param epoch of the journal, or the metadata's era
  * @param position of the journal, or the metadata's version
  * @param steadyMillis the time of a journal, by which backups age
- * @param wallMillis only for operators, who choose a backup by it
+ * @param wallMillis it shows nothing that happened after this. Operators choose a backup by it.
  */
 public record BackupName(long epoch, long position, long steadyMillis, long wallMillis, int sizeBytes) {
     static final Comparator<BackupName> NEWEST_FIRST = Comparator.comparing(BackupName::text);

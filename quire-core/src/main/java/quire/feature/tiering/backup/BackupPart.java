@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import quire.feature.tiering.bucket.BucketService;
+import quire.model.entry.Entry;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ public final class BackupPart implements JournalPart {
     private final NodeContext node;
     private final JournalContext journal;
     private final AtomicLong sequence;
+private final RemovalLog removals;
     private @Nullable JournalBackups ofJournal;
     private @Nullable CatalogBackups ofCatalog;
     private boolean isLoading;
@@ -25,7 +28,14 @@ public final class BackupPart implements JournalPart {
         this.node = node;
         this.journal = journal;
         this.sequence = sequence;
-    }
+this.removals = new RemovalLog(journal, BackupTimes.of(node.service(BucketService.class).settings()).removalsKeptMillis());
+}
+
+@Override
+public void onApplied(Entry entry) { removals.onApplied(entry); }
+
+@Override
+public void onStateReplaced() { removals.onStateReplaced(); }
 
     @Override
     public void tick(@Nullable ControlLog log) {
@@ -33,8 +43,8 @@ public final class BackupPart implements JournalPart {
             return;
         }
         if (ofJournal == null) {
-            ofJournal = new JournalBackups(node, journal, sequence);
-            ofCatalog = journal.id() == 0 ? new CatalogBackups(node, journal) : null;
+            ofJournal = new JournalBackups(node, journal, sequence, removals);
+            ofCatalog = journal.id() == 0 ? new CatalogBackups(node, journal::nowMillis) : null;
         }
         ofJournal.tick(log);
         if (ofCatalog != null) {
@@ -64,7 +74,7 @@ public final class BackupPart implements JournalPart {
         if (message instanceof RestoreMessage.LoadBackup request && log != null && !isLoading) {
             isLoading = true;
             var _ = new BackupLoader(node, journal, log)
-                    .load(request.id())
+                    .load(request)
                     .thenAcceptAsync(
                             answer -> {
                                 isLoading = false;

@@ -1,5 +1,9 @@
 package quire.feature.tiering.backup;
 
+import quire.model.metadata.Catalog;
+import quire.model.metadata.NodeInfo;
+import java.util.concurrent.TimeUnit;
+import quire.model.metadata.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +31,9 @@ public final class BackupService implements NodeService {
     private final BucketService bucket;
     private final AtomicLong sequence = new AtomicLong();
 
+/** Null unless it falls to this node to save the tenants of a cluster that has no journal yet. */
+private @Nullable CatalogBackups beforeJournals;
+
     BackupService(NodeContext node) {
         this.node = node;
         this.bucket = node.service(BucketService.class);
@@ -48,9 +55,36 @@ public final class BackupService implements NodeService {
         return isOn() ? new BackupPart(node, journal, sequence) : null;
     }
 
-    /** Any thread may call it. */
-    public Restore restore(OperatorErrand errand, String prefix, OptionalLong asOfMillis) {
-        return new Restore(node, errand, prefix, asOfMillis);
+    @Override
+    public void tick() {
+        if (!isOn() || !savesBeforeJournals()) {
+            beforeJournals = null;
+            return;
+        }
+        if (beforeJournals == null) {
+            long beganNanos = node.elapsedNanos();
+            beforeJournals = new CatalogBackups(node, () -> TimeUnit.NANOSECONDS.toMillis(node.elapsedNanos() - beganNanos));
+        }
+        beforeJournals.tick();
+    }
+
+    /** A cluster that has never had a tenant saves nothing, since it may be waiting to be restored into. */
+    private boolean savesBeforeJournals() {
+        Topology topology = node.cluster().topology();
+        Catalog catalog = node.cluster().catalog();
+        return topology.journals().isEmpty()
+                && (catalog.deletions() > 0 || !catalog.tenants().rows().isEmpty() || !catalog.tenants().aclRows().isEmpty() || !catalog.groups().rows().isEmpty())
+                && topology.nodes().values().stream().filter(NodeInfo::isRunning).limit(1)
+                        .anyMatch(first -> first.member().equals(node.config().self()));
+    }
+
+    /**
+     * Any thread may call it.
+     *
+     * @param acceptsMissing whether it goes on though messages from before the time that it states may be missing
+     */
+    public Restore restore(OperatorErrand errand, String prefix, OptionalLong asOfMillis, boolean acceptsMissing) {
+        return new Restore(node, errand, prefix, asOfMillis, acceptsMissing);
     }
 
     /** Takes one step of a {@link TakeOver}, and returns whether that was the last. */
@@ -64,8 +98,7 @@ public final class BackupService implements NodeService {
     }
 
     private Optional<BackupRhythm> slowest() {
-        return node.parts(BackupPart.class).stream()
-                .flatMap(BackupPart::rhythms)
+        return Stream.concat(node.parts(BackupPart.class).stream().flatMap(BackupPart::rhythms), Stream.ofNullable(beforeJournals).map(CatalogBackups::rhythm))
                 .max(Comparator.comparingLong(BackupRhythm::lagMillis));
     }
 

@@ -14,9 +14,9 @@ record BackupTimes(long everyMillis, long keptMillis) {
         return Math.max(2L * Ticks.MILLIS, everyMillis / 100);
     }
 
-    /** An hour, in which another journal is all but sure to have made a backup. */
-    long lingerMillis() {
-        return 12 * everyMillis;
+    /** Twenty minutes, which is twice as far as a restore goes back unless backups have failed. */
+    long removalsKeptMillis() {
+        return 4 * everyMillis;
     }
 
     /** Six hours until a copy that is small or partly dead is replaced. */

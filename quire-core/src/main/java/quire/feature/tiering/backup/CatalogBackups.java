@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -11,10 +12,10 @@ import quire.model.metadata.ClusterState;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
 
-/** Makes and deletes the backups of the metadata. The leader of journal 0 does so, by that journal's clock. */
+/** Makes and deletes the backups of the metadata. The leader of journal 0 does so, by that journal's clock, or one node while there is no journal. */
 final class CatalogBackups {
     private final NodeContext node;
-    private final JournalContext journal;
+    private final LongSupplier clock;
     private final BucketService bucket;
     private final BackupTimes times;
     private final BackupFolder folder;
@@ -23,15 +24,15 @@ final class CatalogBackups {
     private long pruneAtMillis;
     private boolean mayHaveOld = true;
 
-    CatalogBackups(NodeContext node, JournalContext journal) {
+    CatalogBackups(NodeContext node, LongSupplier clock) {
         this.node = node;
-        this.journal = journal;
+        this.clock = clock;
         this.bucket = node.service(BucketService.class);
         this.times = BackupTimes.of(bucket.settings());
         this.folder =
                 BackupFolder.ofCatalog(bucket, bucket.bucket(), node.cluster().clusterId());
-        this.rhythm = new BackupRhythm(times, journal::nowMillis, node.engine());
-        this.pruneAtMillis = journal.nowMillis() + times.pruneMillis();
+        this.rhythm = new BackupRhythm(times, clock, node.engine());
+        this.pruneAtMillis = clock.getAsLong() + times.pruneMillis();
     }
 
     BackupRhythm rhythm() {
@@ -43,11 +44,12 @@ final class CatalogBackups {
         if (!rhythm.isReady() || !bucket.mayWrite()) {
             return;
         }
-        if (mayHaveOld && journal.nowMillis() >= pruneAtMillis) {
-            pruneAtMillis = journal.nowMillis() + times.pruneMillis();
+        if (mayHaveOld && clock.getAsLong() >= pruneAtMillis) {
+            pruneAtMillis = clock.getAsLong() + times.pruneMillis();
             rhythm.run(() -> whenCurrent(this::prune));
         } else if (isDue) {
-            rhythm.run(() -> whenCurrent(this::save));
+            long askedAtMillis = bucket.earliestWallMillis();
+rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
         }
     }
 
@@ -58,12 +60,12 @@ final class CatalogBackups {
                         isCurrent ? step.get() : failedFuture(new CancellationException("no controller answers")));
     }
 
-    private CompletableFuture<Void> save() {
+    private CompletableFuture<Void> save(long askedAtMillis) {
         ClusterState cluster = node.cluster();
         var name = new BackupName(
-                cluster.lineage().era().number(), cluster.version(), journal.nowMillis(), bucket.wallMillis(), 0);
+                cluster.lineage().era().number(), cluster.version(), clock.getAsLong(), bucket.latestWallMillis(), 0);
         // Without a key, whoever reads the bucket could guess passwords at leisure.
-        SavedCatalog saved = SavedCatalog.of(cluster, bucket.catalogSecret().length > 0);
+        SavedCatalog saved = SavedCatalog.of(cluster, bucket.catalogSecret().length > 0, Math.max(0, name.wallMillis() - askedAtMillis));
         return folder.write(name, saved::write)
                 .thenRunAsync(
                         () -> {
@@ -78,7 +80,7 @@ final class CatalogBackups {
         if (node.cluster().acceptedLosses().holdsDeletions()) {
             return completedFuture(null);
         }
-        long keptFromMillis = journal.nowMillis() - times.keptMillis();
+        long keptFromMillis = clock.getAsLong() - times.keptMillis();
         return folder.list()
                 .thenCompose(names -> folder.delete(BackupFolder.madeBy(names, keptFromMillis).stream()
                                 .skip(1)

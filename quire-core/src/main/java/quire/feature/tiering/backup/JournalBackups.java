@@ -43,12 +43,13 @@ final class JournalBackups {
     private final BackupFolder folder;
     private final BackupRhythm rhythm;
     private final ForeignCopies foreignCopies;
-    private final BackupName takenOver;
+    private final RemovalLog removals;
     private final int epoch;
     private final long epochId;
     private final AtomicLong sequence;
     private final SortedSet<BackupName> known = new TreeSet<>(BackupName.NEWEST_FIRST);
     private boolean hasListed;
+private WallTimes wallTimes;
 
     /** With any copies that a failed try has made since. */
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
@@ -61,7 +62,8 @@ final class JournalBackups {
     private long pruneAtMillis = Long.MIN_VALUE;
     private @Nullable BackupName oldestKept;
 
-    JournalBackups(NodeContext node, JournalContext journal, AtomicLong sequence) {
+    JournalBackups(NodeContext node, JournalContext journal, AtomicLong sequence, RemovalLog removals) {
+this.removals = removals;
         this.node = node;
         this.journal = journal;
         this.sequence = sequence;
@@ -72,12 +74,12 @@ final class JournalBackups {
         this.rhythm = new BackupRhythm(times, journal::nowMillis, node.engine());
         this.epoch = journal.replica().state().epoch();
         this.epochId = journal.replica().state().epochId(epoch);
-        this.takenOver = nameOfNow();
+        this.wallTimes = WallTimes.NONE.with(journal.nowMillis(), bucket.earliestWallMillis());
         this.foreignCopies = new ForeignCopies(node, journal, times, rhythm::hurry);
     }
 
     private BackupName nameOfNow() {
-        return new BackupName(epoch, journal.replica().state().position(), journal.nowMillis(), bucket.wallMillis(), 0);
+        return new BackupName(epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
     }
 
     boolean isSavedOrGone(long copyId) {
@@ -127,13 +129,12 @@ final class JournalBackups {
 
     private CompletableFuture<Void> findEarlier() {
         return folder.list()
-                .thenCompose(names -> folder.readFirst(names.stream().limit(1).toList(), Manifest::read)
-                        .exceptionallyCompose(failure ->
-                                Failures.isLoss(failure) ? completedFuture(Optional.empty()) : failedFuture(failure))
+                .thenCompose(names -> folder.readAny(names.stream().limit(1).toList(), Manifest::read)
                         .thenAcceptAsync(
                                 latest -> {
                                     known.addAll(names);
                                     hasListed = true;
+latest.ifPresent(found -> wallTimes = wallTimes.withBackups(names, found.name(), found.contents().doubtMillis()));
                                     // After an accepted loss, its copies may hold other batches than the journal now
                                     // has at their offsets.
                                     long lossEpoch = Math.max(
@@ -159,7 +160,7 @@ final class JournalBackups {
 
     /** A deposed leader's backup would claim to be complete without what its successor has committed. */
     private CompletableFuture<Void> save(ControlLog log) {
-        long ledAtMillis = bucket.wallMillis();
+        long ledAtMillis = bucket.earliestWallMillis();
         return isLeading(log)
                 ? log.confirm()
                         .thenComposeAsync(
@@ -172,33 +173,27 @@ final class JournalBackups {
         return log.isOpen() && journal.replica().state().epoch() == epoch;
     }
 
-    /** The journal's clock stands still while it has no leader. So this counts forward from when both clocks were read, and may be early. */
-    private long wallMillisAt(long steadyMillis) {
-        return Stream.concat(Stream.of(takenOver), known.stream())
-                .filter(then -> then.steadyMillis() <= steadyMillis)
-                .max(Comparator.comparingLong(BackupName::steadyMillis))
-                .map(then -> then.wallMillis() + steadyMillis - then.steadyMillis())
-                .orElse(0L);
-    }
+    
 
     private CompletableFuture<Void> save(long ledAtMillis) {
         BackupName name = nameOfNow();
         long version = node.cluster().version();
         rhythm.onBegun();
+long earliestMillis = bucket.earliestWallMillis();
+boolean mayTellMore = node.cluster().versions().allows(2);
         List<Partition> leftOut = foreignCopies.waiting(previous);
         long lackedSinceMillis = leftOut.stream()
                 .mapToLong(Partition::bornMillis)
                 .reduce(node.service(UploadService.class).untieredSinceMillis(journal.id()), Math::min);
         long completeMillis = lackedSinceMillis == Long.MAX_VALUE
                 ? ledAtMillis
-                : Math.min(ledAtMillis, Math.max(stillCompleteMillis(), wallMillisAt(lackedSinceMillis)));
+                : Math.min(ledAtMillis, Math.max(stillCompleteMillis(), wallTimes.with(name.steadyMillis(), earliestMillis).at(lackedSinceMillis)));
         var draft = new ManifestDraft(
                 journal,
                 node.cluster().catalog(),
                 bucket.settings(),
                 completeMillis,
-                leftOut.stream().map(Partition::id).collect(Collectors.toSet()),
-                previous);
+                leftOut.stream().map(Partition::id).collect(Collectors.toSet()), previous, mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0, mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
         List<CopyObject> made = new ArrayList<>();
         return new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), draft.missing(), made)
                 .run()

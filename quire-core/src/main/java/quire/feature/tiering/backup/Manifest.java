@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.model.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ import quire.spi.PieceView;
  * @param tiers the journal's map, which names the tiered batches
  * @param copies the objects with the batches of pieces that aren't tiered
  * @param entries what the features keep for the journal as a whole
+ * @param doubtMillis by how much the wall time in its name may be too late
  */
 record Manifest(
         long completeMillis,
@@ -33,7 +35,7 @@ record Manifest(
         List<List<Extent>> recent,
         List<SavedPiece> pieces,
         List<CopyObject> copies,
-        List<Section> entries) {
+        List<Section> entries, @Since(2) long doubtMillis, @Since(2) Removals removals) {
     /** @param extents all that it has, whether or not they are still wanted */
     record CopyObject(long madeMillis, List<Extent> extents) {
         ObjectName name() {
@@ -83,7 +85,7 @@ record Manifest(
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {
-        return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries);
+        return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries, doubtMillis, removals);
     }
 
     static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
@@ -99,7 +101,7 @@ record Manifest(
                 .list(recent, (directory, o) -> o.bytes(Extent.encode(directory).array()))
                 .structs(pieces, SavedPiece::write)
                 .structs(copies, CopyObject::write)
-                .structs(entries, Section::write);
+                .structs(entries, Section::write).int64(doubtMillis).struct(removals, Removals::write);
     }
 
     static Manifest read(ByteReader in) {
@@ -110,6 +112,6 @@ record Manifest(
                 in.list(i -> Extent.decode(i.view())),
                 in.structs(SavedPiece::read),
                 in.structs(CopyObject::read),
-                in.structs(Section::read));
+                in.structs(Section::read), in.int64(), in.struct(Removals::read));
     }
 }

@@ -47,7 +47,8 @@ final class ManifestDraft {
     private final Manifest.Legacy previous;
     private final List<CopyObject> kept = new ArrayList<>();
     private final Manifest manifest;
-    private long tidyAtMillis = Long.MAX_VALUE;
+    private final Map<Long, Removals.Removal> removals = new TreeMap<>();
+private long tidyAtMillis = Long.MAX_VALUE;
 
     record Missing(PieceKey piece, long from, long to) {}
 
@@ -62,7 +63,8 @@ final class ManifestDraft {
             BucketSettings settings,
             long completeMillis,
             Set<Long> leftOut,
-            Manifest.Legacy previous) {
+            Manifest.Legacy previous, long doubtMillis, Removals logged) {
+logged.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
         this.previous = previous;
         this.state = context.replica().state();
         this.catalog = catalog;
@@ -81,14 +83,16 @@ final class ManifestDraft {
         previous.copies().forEach(object -> keepIfWorthIt(object, settings.objectBytes()));
         Tiers tiers = state.machine(Tiers.TYPE);
         this.manifest = new Manifest(
-                completeMillis, 0, tiers.forBackup(), tiers.map().recent(), pieces, kept, state.entriesForBackup());
+                completeMillis, 0, tiers.forBackup(), tiers.map().recent(), pieces, kept, state.entriesForBackup(), doubtMillis, logged.equals(Removals.UNKNOWN) ? logged : new Removals(logged.knownFromMillis(), List.copyOf(removals.values())));
     }
 
     private void add(Partition piece, List<Section> sections) {
+long number = Topic.numberOf(piece.id());
         if (!(catalog.topicOfPartition(PieceIds.partitionOf(piece.id())) instanceof Topic topic)) {
             // The metadata may have yet to tell of it.
             tidyAtMillis = nowMillis;
-            return;
+if (RemovalLog.isDeleted(number, catalog)) { removals.put(number, new Removals.Removal(number, nowMillis, true, 0)); }
+return;
         }
         Tiers.TieredEnd tiered = state.machine(Tiers.TYPE).endOf(piece.id());
         long bytesBeforeStart = piece.bytesEver() - piece.retainedBytes();
@@ -105,7 +109,9 @@ final class ManifestDraft {
             end = piece.nextOffset();
             bytesEver = piece.bytesEver();
         }
-        var extent = new SealedPiece(
+        long unsavedBytes = piece.bytesEver() - bytesEver;
+removals.computeIfPresent(number, (_, last) -> new Removals.Removal(number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
+var extent = new SealedPiece(
                 piece.piece().number(),
                 journal,
                 piece.startOffset(),

@@ -28,7 +28,7 @@ public interface OperatorErrand {
 
     /** A few journals at a time. */
     default <T> void forEachJournal(int journals, IntFunction<CompletableFuture<T>> step, ObjIntConsumer<T> onResult) {
-        IntStream.range(0, journals).boxed().gather(Gatherers.windowFixed(32)).forEachOrdered(ids -> {
+        IntStream.range(0, journals).boxed().gather(Gatherers.windowFixed(16)).forEachOrdered(ids -> {
             List<CompletableFuture<T>> begun = ids.stream().map(step::apply).toList();
             ids.forEach(id -> onResult.accept(await(begun.get(id - ids.getFirst())), id));
         });

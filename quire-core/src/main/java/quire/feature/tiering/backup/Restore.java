@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.time.temporal.ChronoUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
@@ -38,7 +39,7 @@ import quire.spi.PeerCalls;
 
 /** One try at a restore. The controller remembers that one has begun, so any node can try again. */
 public final class Restore {
-    private static final int JOURNALS_PER_SEARCH = 32;
+    
     private static final int BYTES_PER_COMMAND = 128 << 10;
 
     private static final PeerCalls.Patience LOADING = PeerCalls.Patience.repeating(90_000, 500);
@@ -49,9 +50,11 @@ public final class Restore {
     private final String prefix;
     private final OptionalLong asOfMillis;
     private final Map<Integer, BackupLoaded> loaded = new ConcurrentHashMap<>();
-    private volatile @Nullable SavedCatalog catalog;
+    private final boolean acceptsMissing;
+private volatile @Nullable RestorePlan plan;
 
-    Restore(NodeContext node, OperatorErrand errand, String prefix, OptionalLong asOfMillis) {
+    Restore(NodeContext node, OperatorErrand errand, String prefix, OptionalLong asOfMillis, boolean acceptsMissing) {
+this.acceptsMissing = acceptsMissing;
         this.node = node;
         this.errand = errand;
         this.bucket = node.service(BucketService.class);
@@ -59,9 +62,8 @@ public final class Restore {
         this.asOfMillis = asOfMillis;
     }
 
-    /** Null until it has been read. Any thread may ask. */
-    public @Nullable SavedCatalog catalog() {
-        return catalog;
+    /** Null until it has been made. Any thread may ask. */
+public @Nullable RestorePlan plan() { return plan;
     }
 
     /** Any thread may ask. */
@@ -73,26 +75,19 @@ public final class Restore {
     public long run() {
         errand.require(errand.await(node.barrier().sync()), "no controller answers");
         Restoration earlier = node.cluster().restoration();
-        long asOf = asOfMillis.orElse(earlier.isUnderWay() ? earlier.asOfMillis() : bucket.wallMillis());
-        Bucket source = bucket.bucket().under(prefix);
-        long clusterId = ownerOf(source);
-        BackupFolder folder = BackupFolder.ofCatalog(bucket, source, clusterId);
-        List<BackupName> names = errand.await(folder.list()).stream()
-                .filter(name -> name.wallMillis() <= asOf)
-                .toList();
-        Found<SavedCatalog> found = errand.await(folder.readFirst(names, SavedCatalog::read))
-                .orElseThrow(() -> new IllegalStateException(
-                        "the prefix '%s' has no backup from before %s".formatted(prefix, Instant.ofEpochMilli(asOf))));
-        SavedCatalog saved = found.contents();
-        catalog = saved;
+        RestorePlan checked = RestorePlanner.plan(bucket, errand, new Restoration.Source(ownerOf(bucket.bucket().under(prefix)), prefix),
+                asOfMillis.isEmpty() && earlier.isUnderWay() ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
+        plan = checked;
+        errand.require(acceptsMissing || checked.missing().isEmpty(),
+                "messages from before %s may be missing, so nothing has been changed".formatted(Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS)));
 
-        var sources = Stream.concat(
-                        Stream.of(new Restoration.Source(clusterId, prefix)), saved.restoration().sources().stream())
-                .toList();
-        List<JournalKind> journals = journalsOf(saved, source, clusterId, asOf);
-        errand.order(new RestoreStep.Begin(new Restoration(true, asOf, sources, false), journals));
+        SavedCatalog saved = checked.catalog();
+        errand.order(new RestoreStep.Begin(new Restoration(true, checked.asOfMillis(), checked.sources(), false), checked.journals()));
         addRows(saved.rows());
-        errand.forEachJournal(journals.size(), this::load, this::onLoaded);
+        var manifests = List.copyOf(checked.manifests().entrySet());
+        errand.forEachJournal(manifests.size(),
+                index -> load(manifests.get(index).getKey(), manifests.get(index).getValue()),
+                (reply, index) -> onLoaded(reply, manifests.get(index).getKey()));
         int epoch = IntStream.concat(
                         saved.journals().stream().mapToInt(JournalRow::epoch),
                         loaded.values().stream().mapToInt(each -> each.reached().epoch()))
@@ -100,29 +95,7 @@ public final class Restore {
                 .orElse(0);
         errand.order(
                 new RestoreStep.Finish(epoch, saved.nextTopicNumber(), saved.nextProducerId(), saved.offsetFloor()));
-        return loaded.values().stream()
-                .mapToLong(BackupLoaded::completeMillis)
-                .reduce(found.name().wallMillis(), Math::min);
-    }
-
-    /** A journal that is younger than the catalog's backup may have the only copy of a compacted partition. It comes back as a quiet one. */
-    private List<JournalKind> journalsOf(SavedCatalog saved, Bucket source, long clusterId, long asOf) {
-        List<JournalKind> kinds =
-                new ArrayList<>(saved.journals().stream().map(JournalRow::kind).toList());
-        for (int searched = -1; searched < kinds.size(); ) {
-            int first = kinds.size();
-            searched = first;
-            errand.forEachJournal(
-                    JOURNALS_PER_SEARCH,
-                    index -> BackupFolder.ofJournal(bucket, source, clusterId, first + index)
-                            .list(),
-                    (names, index) -> {
-                        if (names.stream().anyMatch(name -> name.wallMillis() <= asOf)) {
-                            kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
-                        }
-                    });
-        }
-        return kinds;
+        return checked.completeMillis();
     }
 
     private long ownerOf(Bucket source) {
@@ -172,13 +145,14 @@ public final class Restore {
         }
     }
 
-    private CompletableFuture<Optional<BackupLoaded>> load(int journal) {
+    private CompletableFuture<Optional<BackupLoaded>> load(int journal, BackupName manifest) {
+String name = node.cluster().versions().allows(2) ? manifest.text() : "";
         return completedFuture(journal)
                 .thenComposeAsync(
                         _ -> node.calls()
                                 .ask(
                                         () -> node.cluster().topology().leaderOf(journal),
-                                        id -> new RestoreMessage.LoadBackup(journal, id),
+                                        id -> new RestoreMessage.LoadBackup(journal, id, name),
                                         BackupLoaded.class,
                                         LOADING),
                         node.engine());

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
@@ -15,7 +16,8 @@ public sealed interface RestoreMessage extends Message {
         return Lane.CONTROL;
     }
 
-    record LoadBackup(int journal, long id) implements RestoreMessage, JournalMessage {}
+    /** @param backup the name of the one that the restore has checked; if empty, the latest from before the restore's time */
+record LoadBackup(int journal, long id, @Since(2) String backup) implements RestoreMessage, JournalMessage {}
 
     /**
      * The numbers are all 0 if the journal had no backup.
@@ -42,8 +44,7 @@ public sealed interface RestoreMessage extends Message {
             .add(
                     184,
                     LoadBackup.class,
-                    (m, out) -> out.int32(m.journal()).int64(m.id()),
-                    in -> new LoadBackup(in.int32(), in.int64()))
+                    (m, out) -> out.int32(m.journal()).int64(m.id()).string(m.backup()), in -> new LoadBackup(in.int32(), in.int64(), in.string()))
             .add(
                     185,
                     BackupLoaded.class,

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -16,6 +17,7 @@ import quire.model.metadata.Tenant;
  *
  * @param journals for their kinds, their epochs, and how far they are known to have committed
  * @param rows without routes
+ * @param doubtMillis it has all that was committed so long before the wall time in its name
  */
 public record SavedCatalog(
         List<JournalRow> journals,
@@ -23,9 +25,9 @@ public record SavedCatalog(
         long nextProducerId,
         long offsetFloor,
         Restoration restoration,
-        CatalogImage.Rows rows) {
+        CatalogImage.Rows rows, @Since(2) long doubtMillis) {
     /** For the engine thread. It copies only references, and the rows are immutable. */
-    static SavedCatalog of(ClusterState cluster, boolean keepsLogins) {
+    static SavedCatalog of(ClusterState cluster, boolean keepsLogins, long doubtMillis) {
         Catalog catalog = cluster.catalog();
         List<Tenant> tenants = catalog.tenants().rows().stream()
                 .map(tenant -> keepsLogins ? tenant : withoutLogins(tenant))
@@ -41,8 +43,7 @@ public record SavedCatalog(
                 catalog.nextTopicNumber(),
                 cluster.nextProducerId(),
                 cluster.acceptedLosses().offsetFloor(),
-                cluster.restoration(),
-                rows);
+                cluster.restoration(), rows, cluster.versions().allows(2) ? doubtMillis : 0);
     }
 
     private static Tenant withoutLogins(Tenant tenant) {
@@ -59,7 +60,7 @@ public record SavedCatalog(
                 .int64(nextProducerId)
                 .int64(offsetFloor)
                 .struct(restoration, Restoration::write)
-                .struct(rows, CatalogImage.Rows::write);
+                .struct(rows, CatalogImage.Rows::write).int64(doubtMillis);
     }
 
     public static SavedCatalog read(ByteReader in) {
@@ -69,6 +70,6 @@ public record SavedCatalog(
                 in.int64(),
                 in.int64(),
                 in.struct(Restoration::read),
-                in.struct(CatalogImage.Rows::read));
+                in.struct(CatalogImage.Rows::read), in.int64());
     }
 }

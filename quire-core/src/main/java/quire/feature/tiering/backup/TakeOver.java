@@ -67,7 +67,7 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
     }
 
     private void requireSilent(Restoration.Source source) {
-        long silentMillis = bucket.wallMillis()
+        long silentMillis = bucket.earliestWallMillis()
                 - errand
                         .await(BackupFolder.ofCatalog(bucket, under(source), source.clusterId())
                                 .list())

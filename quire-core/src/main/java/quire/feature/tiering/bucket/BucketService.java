@@ -97,9 +97,18 @@ public final class BucketService implements NodeService {
         return connection().host().random();
     }
 
-    /** See {@link BucketHost#wallMillis}. */
-    public long wallMillis() {
+    private long wallMillis() {
         return connection().host().wallMillis().getAsLong();
+    }
+
+    /** Neither this node's clock nor the bucket's reads less. So it isn't too late if either of them is right. */
+    public long earliestWallMillis() {
+        return wallMillis() + Math.min(0, connection().host().bucket().clockAheadMillis());
+    }
+
+    /** Neither of them reads more. */
+    public long latestWallMillis() {
+        return wallMillis() + Math.max(0, connection().host().bucket().clockAheadMillis());
     }
 
     public byte[] catalogSecret() {

@@ -1,0 +1,193 @@
+package quire.feature.tiering.backup;
+
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import quire.model.Piece;
+import quire.model.PieceIds;
+import quire.feature.tiering.object.PieceKey;
+import quire.model.entry.SavedPiece;
+import quire.model.entry.SealedPiece;
+import java.util.SortedMap;
+import quire.feature.tiering.object.Span;
+import quire.model.metadata.Topic;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import quire.feature.tiering.backup.BackupFolder.Found;
+import quire.feature.tiering.backup.SavedTopics.Kept;
+
+/**
+ * Finds the topics that may have lost messages between the time that a restore states and its backups, which are all later. What the
+ * topics' settings of that time let expire, or be cleaned, doesn't count.
+ *
+ * <p>It is first given each manifest that would be restored, from which it learns where each partition would start. It then compares
+ * that with the manifests from the stated time on. Once all have been added, any thread may compare.
+ */
+final class RemovalSearch {
+    enum Cause {
+        TOPIC_DELETED("the topic was deleted"),
+        RECORDS_DELETED("records were deleted, or its retention was lowered,"),
+        KEEPS_LESS("its settings were changed to keep less");
+
+        final String text;
+
+        Cause(String text) {
+            this.text = text;
+        }
+    }
+
+    /**
+     * A partition's latest piece, by which a restore goes.
+     *
+     * @param mostBytes the most that the partition can have held, with what wasn't saved
+     */
+    private record Latest(Piece piece, long startOffset, long mostBytes) {}
+
+    private final SavedTopics topics;
+    private final SavedObjects objects;
+    private final Long2ObjectOpenHashMap<Latest> partitions = new Long2ObjectOpenHashMap<>();
+    private final Map<PieceKey, Long> heldStarts = new HashMap<>();
+
+    /** By topic number, the wall time of the latest removal that a manifest lists. */
+    private final Map<Long, Long> removedMillis = new HashMap<>();
+
+    private final Map<Long, Long> deletedMillis = new HashMap<>();
+    private final SortedMap<Long, Cause> found = new ConcurrentSkipListMap<>();
+
+    /** Any topic may have had removals before this wall time. */
+    private long unlistedMillis;
+
+    private long lastBackupMillis;
+
+    RemovalSearch(SavedTopics topics, SavedObjects objects) {
+        this.topics = topics;
+        this.objects = objects;
+    }
+
+    void add(Found<Manifest> restored) {
+        BackupName name = restored.name();
+        Removals removals = restored.contents().removals();
+        long originMillis = name.wallMillis() - name.steadyMillis();
+        lastBackupMillis = Math.max(lastBackupMillis, name.wallMillis());
+        unlistedMillis = Math.max(unlistedMillis, removals.equals(Removals.UNKNOWN) ? name.wallMillis() : originMillis + removals.knownFromMillis());
+        Map<Long, Long> unsavedBytes = new HashMap<>();
+        for (Removals.Removal removal : removals.latest()) {
+            unsavedBytes.put(removal.topicNumber(), removal.unsavedBytes());
+            (removal.isTopicDeleted() ? deletedMillis : removedMillis).merge(removal.topicNumber(), originMillis + removal.timeMillis(), Math::max);
+        }
+        restored.contents().pieces().forEach(saved -> add(saved, unsavedBytes.get(Topic.numberOf(saved.id()))));
+    }
+
+    private void add(SavedPiece saved, @Nullable Long unsavedBytes) {
+        Piece piece = saved.piece();
+        SealedPiece own = saved.extent();
+        if (topics.atLast(Topic.numberOf(saved.id())) == null) {
+            // It was deleted between this backup and the catalog's.
+            deletedMillis.put(Topic.numberOf(saved.id()), Long.MAX_VALUE);
+        }
+heldStarts.put(keyOf(saved), own.startOffset());
+        if (!PieceIds.isCopy(saved.id())) {
+            long start = piece.gaps().skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own).startOffset());
+            long bytes = unsavedBytes == null || piece.sealed() ? Long.MAX_VALUE : own.retainedBytes() + piece.bytesInHistory() + unsavedBytes;
+            partitions.merge(PieceIds.partitionOf(saved.id()), new Latest(piece, start, bytes),
+                    (one, other) -> one.piece.number() > other.piece.number() ? one : other);
+        }
+    }
+
+    private static PieceKey keyOf(SavedPiece saved) {
+        return new PieceKey(saved.id(), saved.bornMillis());
+    }
+
+    /**
+     * @param restored names the backup of the same journal that would be restored, which may be this one
+     * @param first names the earliest that is compared
+     */
+    CompletableFuture<Void> compare(Found<Manifest> earlier, BackupName first, BackupName restored, long statedMillis) {
+        // Another journal may have decided a trim, as late as its own backup.
+        long nowMillis = restored.steadyMillis() + lastBackupMillis - restored.wallMillis();
+        long firstCompleteMillis = first.steadyMillis() - (earlier.name().wallMillis() - earlier.contents().completeMillis());
+        Map<PieceKey, Consumer<Span>> doubts = new HashMap<>();
+        for (SavedPiece saved : earlier.contents().pieces()) {
+            long number = Topic.numberOf(saved.id());
+            if (!(topics.atFirst(number) instanceof Kept kept) || kept.topic().name().equals(Topic.GROUPS)) {
+                continue;
+            }
+            if (topics.atLast(number) instanceof Kept later && wouldDropMore(saved, kept, later, nowMillis)) {
+                note(number, Cause.KEEPS_LESS);
+            }
+            if (Math.max(unlistedMillis, removedMillis.getOrDefault(number, 0L)) <= statedMillis) {
+                continue;
+            }
+            if (!(partitions.get(PieceIds.partitionOf(saved.id())) instanceof Latest latest)) {
+                // An empty piece goes as soon as it has a successor, whose journal's backup may be older.
+                if (!saved.piece().sealed() || !saved.extent().isEmpty()) {
+                    note(number, topics.atLast(number) == null ? Cause.TOPIC_DELETED : Cause.RECORDS_DELETED);
+                }
+                continue;
+            }
+            boolean isNew = saved.bornMillis() > first.steadyMillis() && saved.piece().number() == 0;
+            if (!kept.compacts() && !saved.piece().sealed() && latest.piece.cleanedEnd() > (isNew ? 0 : saved.piece().cleanedEnd())) {
+                note(number, Cause.KEEPS_LESS);
+            }
+            long from = isNew ? 0 : saved.extent().startOffset();
+            long to = restoredStart(saved, latest);
+            if (from < to && (kept.bytes() == Long.MAX_VALUE || (latest.mostBytes < kept.bytes() && !kept.compacts()))) {
+                long expiredMillis = nowMillis - kept.millis();
+                boolean wereUnsaved = to > saved.extent().endOffset() || from < saved.extent().startOffset();
+                if (wereUnsaved ? firstCompleteMillis > expiredMillis : saved.extent().oldestMillis() > expiredMillis) {
+                    note(number, Cause.RECORDS_DELETED);
+                } else {
+                    doubts.put(keyOf(saved), span -> {
+                        if (span.endOffset() > from && span.baseOffset() < to
+                                && (span.endOffset() <= to ? span.lastMillis() : span.firstMillis()) > expiredMillis) {
+                            note(number, Cause.RECORDS_DELETED);
+                        }
+                    });
+                }
+            }
+        }
+        // Only the map tells how old the last of the removed messages were.
+        return doubts.isEmpty() ? completedFuture(null) : objects.forEachExtent(earlier.contents(),
+                extent -> doubts.getOrDefault(extent.piece(), _ -> {}).accept(extent.span()));
+    }
+
+    /** Whether the restored cluster would itself remove some of the piece, which the earlier settings kept. */
+    private static boolean wouldDropMore(SavedPiece saved, Kept before, Kept after, long nowMillis) {
+        SealedPiece own = saved.extent();
+        return !own.isEmpty() && ((after.compacts() && !before.compacts())
+                || (after.millis() < before.millis() && nowMillis - own.oldestMillis() > after.millis())
+                || (after.bytes() < before.bytes() && own.retainedBytes() + saved.piece().bytesInHistory() > after.bytes()));
+    }
+
+    /** A piece that the partition still lists may have been freed by the time of its own journal's backup. */
+    private long restoredStart(SavedPiece saved, Latest latest) {
+        long start = latest.startOffset;
+        for (SealedPiece row : latest.piece.history()) {
+            if (row.number() == saved.piece().number()) {
+                long held = Math.min(row.endOffset(), heldStarts.getOrDefault(keyOf(saved), Long.MAX_VALUE));
+                start = held > row.startOffset() ? Math.max(start, held) : start;
+            }
+        }
+        return saved.piece().sealed() ? Math.min(start, saved.extent().endOffset()) : start;
+    }
+
+    private void note(long topicNumber, Cause cause) {
+        found.merge(topicNumber, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
+    }
+
+    /** By topic number, once all have been compared. */
+    SortedMap<Long, Cause> result(long statedMillis) {
+        deletedMillis.forEach((number, millis) -> {
+            if (millis > statedMillis && topics.hasExisted(number)) {
+                note(number, Cause.TOPIC_DELETED);
+            }
+        });
+        return found;
+    }
+}

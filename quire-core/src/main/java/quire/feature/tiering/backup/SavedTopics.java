@@ -1,0 +1,55 @@
+package quire.feature.tiering.backup;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quire.model.metadata.Tenants;
+import quire.model.metadata.Topic;
+/** The topics in a stretch of the catalog's backups, by each of their numbers, and how much they were to keep. */
+final class SavedTopics {
+    /** Either limit is {@code Long.MAX_VALUE} if there is none. */
+    record Kept(Topic topic, long millis, long bytes) {
+        boolean compacts() {
+            return topic.cleanup().compacts();
+        }
+    }
+
+    private final Map<Long, Kept> earliest = new HashMap<>();
+    private final Map<Long, Kept> latest;
+    private final long nextNumber;
+private long earliestNextNumber;
+
+    SavedTopics(SavedCatalog newest) {
+        addEarlier(newest);
+        this.latest = Map.copyOf(earliest);
+        this.nextNumber = newest.nextTopicNumber();
+    }
+
+    void addEarlier(SavedCatalog saved) {
+earliestNextNumber = saved.nextTopicNumber();
+        Tenants tenants = Tenants.of(saved.rows().tenants());
+        for (Topic topic : saved.rows().topics()) {
+            long millis = topic.cleanup().deletes() ? tenants.retentionMillis(topic) : -1;
+            long bytes = topic.cleanup().deletes() ? topic.retentionBytes() : -1;
+            var kept = new Kept(topic, millis < 0 ? Long.MAX_VALUE : millis, bytes < 0 ? Long.MAX_VALUE : bytes);
+            topic.numbers().forEach(number -> earliest.put(number, kept));
+        }
+    }
+
+    /** By the earliest backup that has the topic. */
+    @Nullable Kept atFirst(long number) {
+        return earliest.get(number);
+    }
+
+    /** Null if the newest backup lacks the topic. */
+    @Nullable Kept atLast(long number) {
+        return latest.get(number);
+    }
+
+    /** Whether it existed at any time from the earliest backup to the newest, even if only between two. */
+boolean hasExisted(long number) { return earliest.containsKey(number) || (number >= earliestNextNumber && number < nextNumber); }
+
+    String nameOf(long number) {
+        return atFirst(number) instanceof Kept kept ? kept.topic().name() : "a short-lived topic with the number " + number;
+    }
+}

@@ -1,0 +1,256 @@
+package quire.simulator;
+import quire.model.metadata.Tenant;
+import quire.model.metadata.TenantCommand;
+
+import quire.model.metadata.AdminCommand;
+import java.util.ArrayList;
+import quire.spi.BucketSettings;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import quire.model.Outcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+/** A restore has every message from before the time that it states, or says beforehand what it would lack and changes nothing. */
+class RestorePlanTest {
+    private static final long PERIOD_MILLIS = 3000;
+    private static final BucketSettings SETTINGS = new BucketSettings(500, PERIOD_MILLIS, 16 << 10, 2 << 10, 1 << 20, 600_000);
+    private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact,delete", "max.compaction.lag.ms", "500");
+
+    private record Message(SimulatedPartition partition, String topic, long offset, String key, long acknowledgedMillis) {}
+
+    /** Of all that lies before the offset. */
+    private record Deletion(SimulatedPartition partition, long offset, long askedMillis) {}
+
+    private final List<Message> messages = new ArrayList<>();
+    private final List<Deletion> deletions = new ArrayList<>();
+
+    private static SimulatedCluster start(long seed) {
+        return SimulatedCluster.withNodes(3).seed(seed).bucket(SETTINGS).start();
+    }
+
+    private void write(SimulatedPartition partition) {
+        String key = "key" + messages.size() % 7;
+        Attempt attempt = partition.produce(key + "=" + partition + " " + messages.size());
+        if (attempt.awaitOutcome() == Outcome.OK) {
+            messages.add(new Message(partition, partition.topic().name(), attempt.awaitAcknowledged(), key, partition.cluster.wallMillis()));
+        }
+    }
+
+    private void writeFor(long millis, SimulatedPartition... partitions) {
+        for (long passed = 0; passed < millis; passed += 100) {
+            Stream.of(partitions).forEach(this::write);
+            partitions[0].cluster.runFor(ofMillis(100));
+        }
+    }
+
+    private void deleteTopic(SimulatedPartition partition) {
+        deletions.add(new Deletion(partition, Long.MAX_VALUE, partition.cluster.wallMillis()));
+        partition.cluster.administer(new AdminCommand.DeleteTopic(partition.topic().number()));
+    }
+
+    private void deleteRecords(SimulatedPartition partition, long offset) {
+        partition.cluster.runUntil(partition::isServed, ofSeconds(60));
+        deletions.add(new Deletion(partition, offset, partition.cluster.wallMillis()));
+        var _ = partition.trimVia(partition.leader(), offset);
+        partition.cluster.runFor(ofMillis(200));
+    }
+
+    private static Remains.Restored restore(SimulatedCluster old, OptionalLong asOfMillis) {
+        return Remains.of(old).restore(-1, asOfMillis, BackupWorkload::keepingAll);
+    }
+
+    private void assertComplete(Remains.Restored restored) {
+        Map<Long, NavigableMap<Long, KeyedRecord>> read = new HashMap<>();
+        restored.cluster().partitions().forEach(partition -> read.put(partition.id(), Remains.readAll(partition)));
+        assertThat(messages.stream()
+                        .filter(message -> message.acknowledgedMillis < restored.completeMillis())
+                        .filter(message -> restored.missing().stream().noneMatch(line -> line.startsWith(message.topic + ":")))
+                        .filter(message -> deletions.stream().noneMatch(deletion -> deletion.partition == message.partition
+                                && deletion.offset > message.offset && deletion.askedMillis < restored.completeMillis())).filter(message -> read.getOrDefault(message.partition.id(), new TreeMap<>()).tailMap(message.offset).values().stream()
+                        .noneMatch(record -> record.offset() == message.offset
+                                || (message.topic.contains("table") && record.text().startsWith(message.key))))).isEmpty();
+    }
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, 40);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRestoreAmidDeletionsCleaningsMovesRestartsAndWrongClocksHasAllThatItStatesOrNamesTheRest(int seed) {
+        var random = new SplittableRandom(seed);
+        SimulatedCluster old = start(seed);
+        List<SimulatedPartition> live = new ArrayList<>();
+        for (int i = 0; i < 4; i++) {
+            live.add(old.createPartition("shop.orders" + i));
+            live.addAll(old.createTopic("shop.table" + i, 1, COMPACTED));
+        }
+        writeFor(3 * PERIOD_MILLIS, live.toArray(SimulatedPartition[]::new));
+        long beganMillis = old.wallMillis();
+        for (int steps = random.nextInt(50, 200); steps > 0; steps--) {
+            SimulatedPartition partition = live.get(random.nextInt(live.size()));
+            write(partition);
+            switch (random.nextInt(100)) {
+                case 0 -> {
+                    if (live.size() > 2 && live.remove(partition)) {
+                        deleteTopic(partition);
+                    }
+                }
+                case 1, 2 -> deleteRecords(partition, random.nextLong(partition.history.nextOffset() + 1));
+                case 3, 4, 5, 6, 7, 8 -> partition.requestMove(random.nextInt(old.topology().journals().size()));
+                case 9, 10 -> {
+                    old.node(random.nextInt(3)).kill();
+                    old.runFor(ofMillis(random.nextInt(2000)));
+                    old.healAndSettle();
+                }
+                case 11, 12, 13 -> old.node(random.nextInt(3)).clockAheadMillis = random.nextLong(-PERIOD_MILLIS, 10 * PERIOD_MILLIS);
+                default -> old.runFor(ofMillis(random.nextInt(300)));
+            }
+        }
+        OptionalLong asOf = random.nextInt(3) == 0 ? OptionalLong.of(random.nextLong(beganMillis, old.wallMillis())) : OptionalLong.empty();
+        Remains remains = Remains.of(old);
+        SimulatedCluster fresh = remains.successor(-seed);
+
+        Remains.Restored restored;
+        try {
+            restored = remains.restore(fresh, asOf, false, BackupWorkload::keepingAll);
+            assertThat(restored.missing()).isEmpty();
+        } catch (IllegalStateException refusal) {
+            assertThat(refusal).hasMessageContaining("nothing has been changed");
+            assertThat(fresh.topology().journals()).isEmpty();
+            restored = remains.restore(fresh, asOf, true, BackupWorkload::keepingAll);
+            assertThat(restored.missing()).isNotEmpty().allMatch(line -> deletions.stream().anyMatch(deletion -> line.startsWith(deletion.partition.topic().name() + ":")));
+        }
+
+        assertThat(restored.completeMillis()).isGreaterThan(beganMillis - 4 * PERIOD_MILLIS);
+        assertComplete(restored);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"topic", "records", "retention.ms", "retention.bytes"})
+    void aMistakeAfterTheStatedTimeIsNamedAndARestoreAsOfThatTimeUndoesIt(String mistake) {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        SimulatedPartition other = old.createPartition("shop.other");
+        writeFor(3 * PERIOD_MILLIS, orders, other);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        switch (mistake) {
+            case "topic" -> deleteTopic(orders);
+            case "records" -> deleteRecords(orders, 10);
+            default -> old.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(mistake, "1000"), List.of()));
+        }
+        writeFor(2 * PERIOD_MILLIS, other);
+
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+        Remains remains = Remains.of(old);
+        Remains.Restored lacking = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+        assertThat(lacking.missing()).singleElement().asString().startsWith("shop.orders:");
+        assertComplete(restore(old, OptionalLong.of(lacking.completeMillis())));
+    }
+
+    @Test
+    void aTopicThatIsDeletedBeforeAnyManifestHasItIsNamed() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        old.runFor(ofMillis(3 * PERIOD_MILLIS));
+        old.bucket().refuse(key -> key.startsWith("backup/") && !key.contains("/catalog/"));
+        writeFor(2 * PERIOD_MILLIS, orders);
+        old.bucket().refuse(key -> key.startsWith("backup/"));
+        deleteTopic(orders);
+        old.runFor(ofMillis(PERIOD_MILLIS));
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        old.runFor(ofMillis(PERIOD_MILLIS));
+
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+    }
+
+    @Test
+    void expiryCleaningAndEarlierDeletionsAreNoReasonToRefuseARestore() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition[] partitions = {
+            old.createTopic("shop.aged", 1, Map.of("retention.ms", "12000")).getFirst(),
+            old.createTopic("shop.sized", 1, Map.of("retention.bytes", "8000")).getFirst(),
+            old.createTopic("shop.brief", 1, Map.of("retention.ms", "400")).getFirst(),
+            old.createTopic("shop.table", 1, COMPACTED).getFirst(),
+            old.createPartition("shop.orders")
+        };
+        SimulatedPartition gone = old.createPartition("shop.gone");
+        write(gone);
+        writeFor(5 * PERIOD_MILLIS, partitions);
+        deleteTopic(gone);
+        deleteRecords(partitions[4], 10);
+        writeFor(2 * PERIOD_MILLIS + 500, partitions);
+
+        for (int i = 0; i < 4; i++) {
+            assertThat(restore(old, OptionalLong.empty()).missing()).isEmpty();
+            writeFor(PERIOD_MILLIS / 4, partitions);
+        }
+    }
+
+    @Test
+    void aRestoreThatWouldLeaveAJournalEmptyIsRefusedUnlessThatIsAccepted() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        writeFor(4 * PERIOD_MILLIS, orders);
+        long asOfMillis = old.wallMillis();
+        old.runFor(ofMillis(500));
+        old.bucket().objects().keySet().removeIf(key -> key.startsWith("backup/") && key.contains("/" + orders.journal() + "/"));
+        writeFor(2 * PERIOD_MILLIS, orders);
+        Remains remains = Remains.of(old);
+        SimulatedCluster fresh = remains.successor(-1);
+
+        assertThatThrownBy(() -> remains.restore(fresh, OptionalLong.of(asOfMillis), false, UnaryOperator.identity()))
+                .hasMessageContaining("nothing has been changed");
+        assertThat(remains.restore(fresh, OptionalLong.of(asOfMillis), true, UnaryOperator.identity()).missing())
+                .singleElement().asString().contains("journal " + orders.journal(), "its oldest is from", "shop.orders");
+    }
+
+    @Test
+    void aRestoreThatNeedsALostObjectIsRefused() {
+        SimulatedCluster old = start(1);
+        writeFor(4 * PERIOD_MILLIS, old.createPartition("shop.orders"));
+        old.bucketWatch().objectsHolding("shop.orders-0 0").forEach(old.bucket().objects()::remove);
+
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+    }
+
+    @Test
+    void theLatestBackupsOfANodeWhoseClockIsAheadAreRestoredAndTheStatedTimeIsTrue() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        writeFor(PERIOD_MILLIS, orders);
+        orders.leader().clockAheadMillis = 20 * PERIOD_MILLIS;
+        writeFor(10 * PERIOD_MILLIS + 1500, orders);
+
+        Remains.Restored restored = restore(old, OptionalLong.empty());
+
+        assertThat(old.wallMillis() - restored.completeMillis()).isBetween(0L, 2 * PERIOD_MILLIS + 500);
+        assertComplete(restored);
+    }
+
+    @Test
+    void tenantsAreBackedUpBeforeThereIsAnyTopic() {
+        SimulatedCluster old = start(1);
+        assertThat(old.administer(new TenantCommand.Create(Tenant.unlisted("acme"), 1)).isOk()).isTrue();
+        old.runFor(ofMillis(PERIOD_MILLIS));
+
+        SimulatedCluster restored = Remains.of(old).restore(-1, OptionalLong.empty(), UnaryOperator.identity()).cluster();
+
+        assertThat(restored.consensus.committed().catalog().tenants().named("acme")).isNotNull();
+        assertThat(restored.createPartition("acme.orders").fill(1)).hasSize(1);
+    }
+}
