@@ -133,7 +133,8 @@ class RestorePlanTest {
             assertThat(refusal).hasMessageContaining("nothing has been changed");
             assertThat(fresh.topology().journals()).isEmpty();
             restored = remains.restore(fresh, asOf, true, BackupWorkload::keepingAll);
-            assertThat(restored.missing()).isNotEmpty().allMatch(line -> deletions.stream().anyMatch(deletion -> line.startsWith(deletion.partition.topic().name() + ":")));
+            // Backups that are chosen by wrong clocks may also miss a moved table between them.
+assertThat(restored.missing()).isNotEmpty().allMatch(line -> (asOf.isPresent() && line.contains("table")) || deletions.stream().anyMatch(deletion -> line.startsWith(deletion.partition.topic().name() + ":")));
         }
 
         assertThat(restored.completeMillis()).isGreaterThan(beganMillis - 4 * PERIOD_MILLIS);

@@ -32,7 +32,7 @@ import quire.feature.tiering.backup.SavedTopics.Kept;
 final class RemovalSearch {
     enum Cause {
         TOPIC_DELETED("the topic was deleted"),
-        RECORDS_DELETED("records were deleted, or its retention was lowered,"),
+        RECORDS_DELETED("messages that hadn't expired were removed"),
         KEEPS_LESS("its settings were changed to keep less");
 
         final String text;
