@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
@@ -45,7 +45,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final BucketAddress address;
     private final S3Client client;
     private final ExecutorService threads;
-private final StoreClock clock;
+    private final StoreClock clock;
 
     /** @param deadline for a whole call, which is tried once */
     public S3Bucket(BucketAddress address, AwsCredentialsProvider keys, Duration deadline) {
@@ -53,7 +53,7 @@ private final StoreClock clock;
         this.threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofVirtual().name("bucket").factory());
         this.clock = new StoreClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis);
-this.client = S3Client.builder()
+        this.client = S3Client.builder()
                 .endpointOverride(address.endpoint())
                 .region(Region.of(address.region()))
                 .credentialsProvider(keys)
@@ -68,7 +68,8 @@ this.client = S3Client.builder()
                         .connectionTimeout(deadline.dividedBy(4))
                         .socketTimeout(deadline.dividedBy(2)))
                 .overrideConfiguration(call -> call.apiCallTimeout(deadline)
-                        .retryStrategy(AwsRetryStrategy.doNotRetry()).addExecutionInterceptor(clock)
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(clock)
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
     }
@@ -78,11 +79,13 @@ this.client = S3Client.builder()
                 new BucketAddress(other.address.endpoint(), other.address.region(), other.address.name(), prefix);
         this.client = other.client;
         this.threads = other.threads;
-this.clock = other.clock;
-}
+        this.clock = other.clock;
+    }
 
-@Override
-public long clockAheadMillis() { return clock.aheadMillis(); }
+    @Override
+    public long clockAheadMillis() {
+        return clock.aheadMillis();
+    }
 
     @Override
     public Bucket under(String prefix) {

@@ -1,7 +1,7 @@
 package quire.bucket;
 
-import java.util.function.LongSupplier;
 import java.time.format.DateTimeParseException;
+import java.util.function.LongSupplier;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -16,7 +16,7 @@ import software.amazon.awssdk.utils.DateUtils;
 final class StoreClock implements ExecutionInterceptor {
     private static final ExecutionAttribute<Long> SENT_MILLIS = new ExecutionAttribute<>("quire.sent");
     private static final long DATE_RESOLUTION_MILLIS = 1000;
- private static final long ROUNDING_MILLIS = 5;
+    private static final long ROUNDING_MILLIS = 5;
 
     private final LongSupplier elapsedMillis;
     private final LongSupplier wallMillis;
@@ -39,7 +39,9 @@ final class StoreClock implements ExecutionInterceptor {
     @Override
     public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes call) {
         try {
-            context.httpResponse().firstMatchingHeader("Date").map(DateUtils::parseRfc1123Date)
+            context.httpResponse()
+                    .firstMatchingHeader("Date")
+                    .map(DateUtils::parseRfc1123Date)
                     .ifPresent(date -> onAnswer(call.getAttribute(SENT_MILLIS), date.toEpochMilli()));
         } catch (DateTimeParseException _) {
             // The answer is as good without it.

@@ -1,7 +1,9 @@
 package quire.bucket;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class StoreClockTest {
     private long elapsedMillis;
     private long nodeAheadMillis;

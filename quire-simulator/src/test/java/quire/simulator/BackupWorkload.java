@@ -104,12 +104,14 @@ final class BackupWorkload implements Workload {
         if (remains == null) {
             return;
         }
-        Remains.Restored restored =
-                remains.restore(remains.successor(-cluster.blueprint.seed), OptionalLong.empty(), true, BackupWorkload::keepingAll);
-// Any partition may have been in a journal that has no backup. A named topic isn't excused, since only what it still held is checked.
-long completeMillis = restored.missing().stream().anyMatch(line -> line.startsWith("journal ")) ? 0 : restored.completeMillis();
-        long completeAt =
-                (completeMillis - cluster.wallMillis()) * World.MILLI + world.now() - 5 * World.MILLI;
+        Remains.Restored restored = remains.restore(
+                remains.successor(-cluster.blueprint.seed), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+        // Any partition may have been in a journal that has no backup. A named topic isn't excused, since only what it
+        // still held is checked.
+        long completeMillis = restored.missing().stream().anyMatch(line -> line.startsWith("journal "))
+                ? 0
+                : restored.completeMillis();
+        long completeAt = (completeMillis - cluster.wallMillis()) * World.MILLI + world.now() - 5 * World.MILLI;
         world.note(() -> "PHASE restored, and said to be complete up to " + completeAt / 1e6);
         Map<Long, NavigableMap<Long, KeyedRecord>> read = readAll(restored.cluster());
         held.forEach(each -> check(each, read.getOrDefault(each.partition().id(), new TreeMap<>()), completeAt));

@@ -1,15 +1,17 @@
 package quire.simulator;
 
-import java.util.function.LongSupplier;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import quire.spi.Bucket;
 
 /** One process's way to the bucket. What it has sent takes effect even if it ends, but answers wait for its thread. */
 record BucketLink(Bucket bucket, Lane answers, LongSupplier nodeAheadMillis) implements Bucket {
-@Override
-public long clockAheadMillis() { return -nodeAheadMillis.getAsLong(); }
+    @Override
+    public long clockAheadMillis() {
+        return -nodeAheadMillis.getAsLong();
+    }
 
     @Override
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {

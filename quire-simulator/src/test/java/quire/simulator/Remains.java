@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import quire.feature.tiering.backup.Restore;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.function.UnaryOperator;
 import quire.broker.LedJournal;
 import quire.feature.tiering.backup.BackupService;
 import quire.feature.tiering.backup.OperatorErrand;
+import quire.feature.tiering.backup.Restore;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
@@ -52,7 +52,7 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
     }
 
     /** A new, empty cluster with the same bucket. */
-SimulatedCluster successor(long seed) {
+    SimulatedCluster successor(long seed) {
         Blueprint blueprint = SimulatedCluster.withNodes(3).seed(seed).bucket(settings);
         blueprint.clusterId = clusterId + 1;
         SimulatedCluster cluster = blueprint.start();
@@ -66,13 +66,18 @@ SimulatedCluster successor(long seed) {
     }
 
     /** Runs {@code quire restore}, and kills a node in the middle of that. */
-    Restored restore(SimulatedCluster cluster, OptionalLong asOfMillis, boolean acceptsMissing, UnaryOperator<RestoreStep> meddling) {
+    Restored restore(
+            SimulatedCluster cluster,
+            OptionalLong asOfMillis,
+            boolean acceptsMissing,
+            UnaryOperator<RestoreStep> meddling) {
         Restore restore = backups(cluster).restore(new Errand(cluster, meddling), prefix, asOfMillis, acceptsMissing);
         long completeMillis = restore.run();
         cluster.runUntil(cluster::hasEndedAnAudit, LIMIT);
         cluster.runFor(ofSeconds(1));
         cluster.healAndSettle();
-        return new Restored(cluster, completeMillis, requireNonNull(restore.plan()).missing());
+        return new Restored(
+                cluster, completeMillis, requireNonNull(restore.plan()).missing());
     }
 
     /** As {@code quire tier take-over}. */

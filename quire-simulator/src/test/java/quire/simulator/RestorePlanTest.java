@@ -1,36 +1,41 @@
 package quire.simulator;
-import quire.model.metadata.Tenant;
-import quire.model.metadata.TenantCommand;
 
-import quire.model.metadata.AdminCommand;
-import java.util.ArrayList;
-import quire.spi.BucketSettings;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.NavigableMap;
-import java.util.OptionalLong;
-import quire.model.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Outcome;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Tenant;
+import quire.model.metadata.TenantCommand;
+import quire.spi.BucketSettings;
+
 /** A restore has every message from before the time that it states, or says beforehand what it would lack and changes nothing. */
 class RestorePlanTest {
     private static final long PERIOD_MILLIS = 3000;
-    private static final BucketSettings SETTINGS = new BucketSettings(500, PERIOD_MILLIS, 16 << 10, 2 << 10, 1 << 20, 600_000);
-    private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact,delete", "max.compaction.lag.ms", "500");
+    private static final BucketSettings SETTINGS =
+            new BucketSettings(500, PERIOD_MILLIS, 16 << 10, 2 << 10, 1 << 20, 600_000);
+    private static final Map<String, String> COMPACTED =
+            Map.of("cleanup.policy", "compact,delete", "max.compaction.lag.ms", "500");
 
-    private record Message(SimulatedPartition partition, String topic, long offset, String key, long acknowledgedMillis) {}
+    private record Message(
+            SimulatedPartition partition, String topic, long offset, String key, long acknowledgedMillis) {}
 
     /** Of all that lies before the offset. */
     private record Deletion(SimulatedPartition partition, long offset, long askedMillis) {}
@@ -46,7 +51,12 @@ class RestorePlanTest {
         String key = "key" + messages.size() % 7;
         Attempt attempt = partition.produce(key + "=" + partition + " " + messages.size());
         if (attempt.awaitOutcome() == Outcome.OK) {
-            messages.add(new Message(partition, partition.topic().name(), attempt.awaitAcknowledged(), key, partition.cluster.wallMillis()));
+            messages.add(new Message(
+                    partition,
+                    partition.topic().name(),
+                    attempt.awaitAcknowledged(),
+                    key,
+                    partition.cluster.wallMillis()));
         }
     }
 
@@ -59,7 +69,8 @@ class RestorePlanTest {
 
     private void deleteTopic(SimulatedPartition partition) {
         deletions.add(new Deletion(partition, Long.MAX_VALUE, partition.cluster.wallMillis()));
-        partition.cluster.administer(new AdminCommand.DeleteTopic(partition.topic().number()));
+        partition.cluster.administer(
+                new AdminCommand.DeleteTopic(partition.topic().number()));
     }
 
     private void deleteRecords(SimulatedPartition partition, long offset) {
@@ -78,11 +89,22 @@ class RestorePlanTest {
         restored.cluster().partitions().forEach(partition -> read.put(partition.id(), Remains.readAll(partition)));
         assertThat(messages.stream()
                         .filter(message -> message.acknowledgedMillis < restored.completeMillis())
-                        .filter(message -> restored.missing().stream().noneMatch(line -> line.startsWith(message.topic + ":")))
-                        .filter(message -> deletions.stream().noneMatch(deletion -> deletion.partition == message.partition
-                                && deletion.offset > message.offset && deletion.askedMillis < restored.completeMillis())).filter(message -> read.getOrDefault(message.partition.id(), new TreeMap<>()).tailMap(message.offset).values().stream()
-                        .noneMatch(record -> record.offset() == message.offset
-                                || (message.topic.contains("table") && record.text().startsWith(message.key))))).isEmpty();
+                        .filter(message ->
+                                restored.missing().stream().noneMatch(line -> line.startsWith(message.topic + ":")))
+                        .filter(message -> deletions.stream()
+                                .noneMatch(deletion -> deletion.partition == message.partition
+                                        && deletion.offset > message.offset
+                                        && deletion.askedMillis < restored.completeMillis()))
+                        .filter(message ->
+                                read
+                                        .getOrDefault(message.partition.id(), new TreeMap<>())
+                                        .tailMap(message.offset)
+                                        .values()
+                                        .stream()
+                                        .noneMatch(record -> record.offset() == message.offset
+                                                || (message.topic.contains("table")
+                                                        && record.text().startsWith(message.key)))))
+                .isEmpty();
     }
 
     static IntStream seeds() {
@@ -111,17 +133,22 @@ class RestorePlanTest {
                     }
                 }
                 case 1, 2 -> deleteRecords(partition, random.nextLong(partition.history.nextOffset() + 1));
-                case 3, 4, 5, 6, 7, 8 -> partition.requestMove(random.nextInt(old.topology().journals().size()));
+                case 3, 4, 5, 6, 7, 8 ->
+                    partition.requestMove(
+                            random.nextInt(old.topology().journals().size()));
                 case 9, 10 -> {
                     old.node(random.nextInt(3)).kill();
                     old.runFor(ofMillis(random.nextInt(2000)));
                     old.healAndSettle();
                 }
-                case 11, 12, 13 -> old.node(random.nextInt(3)).clockAheadMillis = random.nextLong(-PERIOD_MILLIS, 10 * PERIOD_MILLIS);
+                case 11, 12, 13 ->
+                    old.node(random.nextInt(3)).clockAheadMillis = random.nextLong(-PERIOD_MILLIS, 10 * PERIOD_MILLIS);
                 default -> old.runFor(ofMillis(random.nextInt(300)));
             }
         }
-        OptionalLong asOf = random.nextInt(3) == 0 ? OptionalLong.of(random.nextLong(beganMillis, old.wallMillis())) : OptionalLong.empty();
+        OptionalLong asOf = random.nextInt(3) == 0
+                ? OptionalLong.of(random.nextLong(beganMillis, old.wallMillis()))
+                : OptionalLong.empty();
         Remains remains = Remains.of(old);
         SimulatedCluster fresh = remains.successor(-seed);
 
@@ -134,7 +161,12 @@ class RestorePlanTest {
             assertThat(fresh.topology().journals()).isEmpty();
             restored = remains.restore(fresh, asOf, true, BackupWorkload::keepingAll);
             // Backups that are chosen by wrong clocks may also miss a moved table between them.
-assertThat(restored.missing()).isNotEmpty().allMatch(line -> (asOf.isPresent() && line.contains("table")) || deletions.stream().anyMatch(deletion -> line.startsWith(deletion.partition.topic().name() + ":")));
+            assertThat(restored.missing())
+                    .isNotEmpty()
+                    .allMatch(line -> (asOf.isPresent() && line.contains("table"))
+                            || deletions.stream()
+                                    .anyMatch(deletion -> line.startsWith(
+                                            deletion.partition.topic().name() + ":")));
         }
 
         assertThat(restored.completeMillis()).isGreaterThan(beganMillis - 4 * PERIOD_MILLIS);
@@ -152,13 +184,16 @@ assertThat(restored.missing()).isNotEmpty().allMatch(line -> (asOf.isPresent() &
         switch (mistake) {
             case "topic" -> deleteTopic(orders);
             case "records" -> deleteRecords(orders, 10);
-            default -> old.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(mistake, "1000"), List.of()));
+            default ->
+                old.administer(
+                        new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(mistake, "1000"), List.of()));
         }
         writeFor(2 * PERIOD_MILLIS, other);
 
         assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
         Remains remains = Remains.of(old);
-        Remains.Restored lacking = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+        Remains.Restored lacking =
+                remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
         assertThat(lacking.missing()).singleElement().asString().startsWith("shop.orders:");
         assertComplete(restore(old, OptionalLong.of(lacking.completeMillis())));
     }
@@ -209,15 +244,21 @@ assertThat(restored.missing()).isNotEmpty().allMatch(line -> (asOf.isPresent() &
         writeFor(4 * PERIOD_MILLIS, orders);
         long asOfMillis = old.wallMillis();
         old.runFor(ofMillis(500));
-        old.bucket().objects().keySet().removeIf(key -> key.startsWith("backup/") && key.contains("/" + orders.journal() + "/"));
+        old.bucket()
+                .objects()
+                .keySet()
+                .removeIf(key -> key.startsWith("backup/") && key.contains("/" + orders.journal() + "/"));
         writeFor(2 * PERIOD_MILLIS, orders);
         Remains remains = Remains.of(old);
         SimulatedCluster fresh = remains.successor(-1);
 
         assertThatThrownBy(() -> remains.restore(fresh, OptionalLong.of(asOfMillis), false, UnaryOperator.identity()))
                 .hasMessageContaining("nothing has been changed");
-        assertThat(remains.restore(fresh, OptionalLong.of(asOfMillis), true, UnaryOperator.identity()).missing())
-                .singleElement().asString().contains("journal " + orders.journal(), "its oldest is from", "shop.orders");
+        assertThat(remains.restore(fresh, OptionalLong.of(asOfMillis), true, UnaryOperator.identity())
+                        .missing())
+                .singleElement()
+                .asString()
+                .contains("journal " + orders.journal(), "its oldest is from", "shop.orders");
     }
 
     @Test
@@ -246,12 +287,17 @@ assertThat(restored.missing()).isNotEmpty().allMatch(line -> (asOf.isPresent() &
     @Test
     void tenantsAreBackedUpBeforeThereIsAnyTopic() {
         SimulatedCluster old = start(1);
-        assertThat(old.administer(new TenantCommand.Create(Tenant.unlisted("acme"), 1)).isOk()).isTrue();
+        assertThat(old.administer(new TenantCommand.Create(Tenant.unlisted("acme"), 1))
+                        .isOk())
+                .isTrue();
         old.runFor(ofMillis(PERIOD_MILLIS));
 
-        SimulatedCluster restored = Remains.of(old).restore(-1, OptionalLong.empty(), UnaryOperator.identity()).cluster();
+        SimulatedCluster restored = Remains.of(old)
+                .restore(-1, OptionalLong.empty(), UnaryOperator.identity())
+                .cluster();
 
-        assertThat(restored.consensus.committed().catalog().tenants().named("acme")).isNotNull();
+        assertThat(restored.consensus.committed().catalog().tenants().named("acme"))
+                .isNotNull();
         assertThat(restored.createPartition("acme.orders").fill(1)).hasSize(1);
     }
 }

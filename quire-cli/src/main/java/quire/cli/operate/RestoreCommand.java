@@ -1,10 +1,10 @@
 package quire.cli.operate;
 
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,8 +45,11 @@ public final class RestoreCommand implements Runnable {
     @Nullable
     Instant asOf;
 
-@Option(names = "--accept-missing", description = "Go on even if messages from before the stated time may be missing. Without it, the command names their topics and changes nothing.")
-boolean acceptsMissing;
+    @Option(
+            names = "--accept-missing",
+            description =
+                    "Go on even if messages from before the stated time may be missing. Without it, the command names their topics and changes nothing.")
+    boolean acceptsMissing;
 
     @Mixin
     ClusterApi api;
@@ -64,7 +67,8 @@ boolean acceptsMissing;
         });
         String missing = report.missing().stream().map(line -> "\n  " + line).collect(Collectors.joining());
         if (!report.failure().isEmpty()) {
-            throw new CommandFailure("can't restore: " + report.failure() + (missing.isEmpty() || acceptsMissing ? "" : """
+            throw new CommandFailure("can't restore: " + report.failure()
+                    + (missing.isEmpty() || acceptsMissing ? "" : """
                     :%s
                     To take other backups, give --as-of. Those from before a deletion that is listed here are `--as-of %s`.
                     To restore these backups without those messages, add --accept-missing.""".formatted(missing, report.completeBefore())));
@@ -78,7 +82,9 @@ boolean acceptsMissing;
                         report.topics(),
                         report.partitions(),
                         Table.bytes(report.bytes()),
-                        report.completeBefore(), missing.isEmpty() ? "" : " You have accepted that these may lack some too:" + missing, prefix));
+                        report.completeBefore(),
+                        missing.isEmpty() ? "" : " You have accepted that these may lack some too:" + missing,
+                        prefix));
     }
 
     private static RestoreReport progress(ApiClient node) {

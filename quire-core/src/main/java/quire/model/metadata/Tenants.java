@@ -25,13 +25,13 @@ public final class Tenants {
     }
 
     /** Those of a backup, which belong to no catalog. */
-public static Tenants of(List<Tenant> rows) {
-var tenants = new Tenants(new ShelfRevisions());
-rows.forEach(row -> tenants.put(row, ClusterState.Observer.NONE));
-return tenants;
-}
+    public static Tenants of(List<Tenant> rows) {
+        var tenants = new Tenants(new ShelfRevisions());
+        rows.forEach(row -> tenants.put(row, ClusterState.Observer.NONE));
+        return tenants;
+    }
 
-private void noteChange(String name) {
+    private void noteChange(String name) {
         shelves.raise(name);
         version++;
     }

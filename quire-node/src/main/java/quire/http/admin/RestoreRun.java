@@ -1,6 +1,5 @@
 package quire.http.admin;
 
-import quire.feature.tiering.backup.RestorePlan;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,7 +14,7 @@ import quire.broker.Broker;
 import quire.feature.tiering.backup.BackupService;
 import quire.feature.tiering.backup.Restore;
 import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
-import quire.feature.tiering.backup.SavedCatalog;
+import quire.feature.tiering.backup.RestorePlan;
 import quire.feature.tiering.bucket.Failures;
 import quire.http.report.RestoreReport;
 import quire.model.metadata.CatalogImage;
@@ -35,7 +34,8 @@ final class RestoreRun implements Runnable {
     RestoreRun(Broker broker, String prefix, OptionalLong asOfMillis, boolean acceptsMissing) {
         this.broker = broker;
         this.prefix = prefix;
-        this.restore = broker.service(BackupService.class).restore(new BlockingErrand(broker), prefix, asOfMillis, acceptsMissing);
+        this.restore = broker.service(BackupService.class)
+                .restore(new BlockingErrand(broker), prefix, asOfMillis, acceptsMissing);
     }
 
     RestoreReport report() {
@@ -43,8 +43,9 @@ final class RestoreRun implements Runnable {
     }
 
     private RestoreReport report(boolean isDone, String failure) {
-RestorePlan plan = restore.plan();
-CatalogImage.Rows rows = plan == null ? CatalogImage.Rows.NONE : plan.catalog().rows();
+        RestorePlan plan = restore.plan();
+        CatalogImage.Rows rows =
+                plan == null ? CatalogImage.Rows.NONE : plan.catalog().rows();
         List<Topic> topics = rows.topics().stream()
                 .filter(topic -> !topic.name().equals(Topic.GROUPS))
                 .toList();
@@ -59,7 +60,12 @@ CatalogImage.Rows rows = plan == null ? CatalogImage.Rows.NONE : plan.catalog().
                 topics.size(),
                 topics.stream().mapToLong(Topic::partitionCount).sum(),
                 restore.loaded().stream().mapToLong(BackupLoaded::bytes).sum(),
-                plan == null ? null : Instant.ofEpochMilli(plan.completeMillis()).truncatedTo(ChronoUnit.SECONDS).toString(), plan == null ? List.of() : plan.missing());
+                plan == null
+                        ? null
+                        : Instant.ofEpochMilli(plan.completeMillis())
+                                .truncatedTo(ChronoUnit.SECONDS)
+                                .toString(),
+                plan == null ? List.of() : plan.missing());
     }
 
     @Override

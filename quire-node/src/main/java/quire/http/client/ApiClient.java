@@ -175,7 +175,8 @@ public final class ApiClient {
         call(
                 "POST",
                 "api/restore?prefix=" + URLEncoder.encode(prefix, StandardCharsets.UTF_8)
-                        + (acceptsMissing ? "&accept-missing=true" : "") + (asOf == null ? "" : "&as-of=" + asOf.toEpochMilli()));
+                        + (acceptsMissing ? "&accept-missing=true" : "")
+                        + (asOf == null ? "" : "&as-of=" + asOf.toEpochMilli()));
     }
 
     public RestoreReport restoreProgress() throws IOException {

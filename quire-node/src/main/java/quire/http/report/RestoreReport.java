@@ -20,4 +20,5 @@ public record RestoreReport(
         int topics,
         long partitions,
         long bytes,
-        @Nullable String completeBefore, List<String> missing) {}
+        @Nullable String completeBefore,
+        List<String> missing) {}

@@ -105,8 +105,9 @@ public final class BackupFolder {
 
     /** The same, but empty if none is intact. */
     <T> CompletableFuture<Optional<Found<T>>> readAny(List<BackupName> names, Function<ByteReader, T> reader) {
-        return readFirst(names, reader).exceptionallyCompose(failure ->
-                Failures.isLoss(failure) ? completedFuture(Optional.empty()) : failedFuture(failure));
+        return readFirst(names, reader)
+                .exceptionallyCompose(failure ->
+                        Failures.isLoss(failure) ? completedFuture(Optional.empty()) : failedFuture(failure));
     }
 
     /** Of names that are in order: the one that was the newest at that time, and those before it. Only the first is still needed. */

@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.partition.Partition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import quire.model.entry.SavedPiece;
 import quire.model.metadata.CommitFloor;
 import quire.model.metadata.Restoration;
 import quire.partition.JournalState;
+import quire.partition.Partition;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
@@ -35,7 +35,7 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
 
     /** Empty if this node couldn't, and the question should be put again. Without the restored topics, it would delete their pieces. */
     CompletableFuture<Optional<BackupLoaded>> load(RestoreMessage.LoadBackup request) {
-long callId = request.id();
+        long callId = request.id();
         return node.barrier()
                 .sync()
                 .thenCompose(isCurrent ->
@@ -55,14 +55,16 @@ long callId = request.id();
         return folder.list()
                 .thenCompose(names -> folder.readFirst(
                         names.stream()
-                                .filter(name -> wanted.isEmpty() ? name.wallMillis() <= restoration.asOfMillis() : name.text().equals(wanted))
+                                .filter(name -> wanted.isEmpty()
+                                        ? name.wallMillis() <= restoration.asOfMillis()
+                                        : name.text().equals(wanted))
                                 .toList(),
                         Manifest::read));
     }
 
     private CompletableFuture<Optional<BackupLoaded>> commit(Optional<Found<Manifest>> found, long callId) {
         // The restore has read it, so a listing that lacks it is wrong.
-if (found.isEmpty() || !log.isOpen() || !node.cluster().restoration().isUnderWay()) {
+        if (found.isEmpty() || !log.isOpen() || !node.cluster().restoration().isUnderWay()) {
             return completedFuture(Optional.empty());
         }
         BackupName name = found.get().name();
@@ -76,7 +78,15 @@ if (found.isEmpty() || !log.isOpen() || !node.cluster().restoration().isUnderWay
                         .mapToLong(piece -> piece.extent().retainedBytes())
                         .sum());
         if (journal.replica().state().machine(Tiers.TYPE).map().version() > 0) {
-            return completedFuture(Optional.of(holdsAllOf(manifest) ? loaded : new BackupLoaded(callId, "an earlier try has loaded an older one; begin again with a new cluster", CommitFloor.NONE, 0, 0)));
+            return completedFuture(Optional.of(
+                    holdsAllOf(manifest)
+                            ? loaded
+                            : new BackupLoaded(
+                                    callId,
+                                    "an earlier try has loaded an older one; begin again with a new cluster",
+                                    CommitFloor.NONE,
+                                    0,
+                                    0)));
         }
         journal.raiseClockTo(name.steadyMillis() + 1);
         entriesOf(manifest, journal.replica().state()).forEach(log::appendControl);
@@ -86,7 +96,8 @@ if (found.isEmpty() || !log.isOpen() || !node.cluster().restoration().isUnderWay
 
     private boolean holdsAllOf(Manifest manifest) {
         return manifest.pieces().stream()
-                .allMatch(saved -> !(journal.replica().state().partition(saved.id()) instanceof Partition held) || held.nextOffset() >= saved.extent().endOffset());
+                .allMatch(saved -> !(journal.replica().state().partition(saved.id()) instanceof Partition held)
+                        || held.nextOffset() >= saved.extent().endOffset());
     }
 
     /** All but the last, which gives the map its runs and so marks the journal as loaded. */

@@ -1,11 +1,11 @@
 package quire.feature.tiering.backup;
 
-import quire.feature.tiering.bucket.BucketService;
-import quire.model.entry.Entry;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.bucket.BucketService;
 import quire.model.JournalMessage;
+import quire.model.entry.Entry;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.Member;
 import quire.spi.ControlLog;
@@ -19,7 +19,7 @@ public final class BackupPart implements JournalPart {
     private final NodeContext node;
     private final JournalContext journal;
     private final AtomicLong sequence;
-private final RemovalLog removals;
+    private final RemovalLog removals;
     private @Nullable JournalBackups ofJournal;
     private @Nullable CatalogBackups ofCatalog;
     private boolean isLoading;
@@ -28,14 +28,20 @@ private final RemovalLog removals;
         this.node = node;
         this.journal = journal;
         this.sequence = sequence;
-this.removals = new RemovalLog(journal, BackupTimes.of(node.service(BucketService.class).settings()).removalsKeptMillis());
-}
+        this.removals = new RemovalLog(
+                journal,
+                BackupTimes.of(node.service(BucketService.class).settings()).removalsKeptMillis());
+    }
 
-@Override
-public void onApplied(Entry entry) { removals.onApplied(entry); }
+    @Override
+    public void onApplied(Entry entry) {
+        removals.onApplied(entry);
+    }
 
-@Override
-public void onStateReplaced() { removals.onStateReplaced(); }
+    @Override
+    public void onStateReplaced() {
+        removals.onStateReplaced();
+    }
 
     @Override
     public void tick(@Nullable ControlLog log) {

@@ -1,20 +1,20 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.Catalog;
-import quire.model.metadata.NodeInfo;
-import java.util.concurrent.TimeUnit;
-import quire.model.metadata.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.write.Slots;
 import quire.feature.tiering.write.UploadService;
+import quire.model.metadata.Catalog;
+import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Restoration;
+import quire.model.metadata.Topology;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
@@ -31,8 +31,8 @@ public final class BackupService implements NodeService {
     private final BucketService bucket;
     private final AtomicLong sequence = new AtomicLong();
 
-/** Null unless it falls to this node to save the tenants of a cluster that has no journal yet. */
-private @Nullable CatalogBackups beforeJournals;
+    /** Null unless it falls to this node to save the tenants of a cluster that has no journal yet. */
+    private @Nullable CatalogBackups beforeJournals;
 
     BackupService(NodeContext node) {
         this.node = node;
@@ -63,7 +63,8 @@ private @Nullable CatalogBackups beforeJournals;
         }
         if (beforeJournals == null) {
             long beganNanos = node.elapsedNanos();
-            beforeJournals = new CatalogBackups(node, () -> TimeUnit.NANOSECONDS.toMillis(node.elapsedNanos() - beganNanos));
+            beforeJournals =
+                    new CatalogBackups(node, () -> TimeUnit.NANOSECONDS.toMillis(node.elapsedNanos() - beganNanos));
         }
         beforeJournals.tick();
     }
@@ -73,8 +74,13 @@ private @Nullable CatalogBackups beforeJournals;
         Topology topology = node.cluster().topology();
         Catalog catalog = node.cluster().catalog();
         return topology.journals().isEmpty()
-                && (catalog.deletions() > 0 || !catalog.tenants().rows().isEmpty() || !catalog.tenants().aclRows().isEmpty() || !catalog.groups().rows().isEmpty())
-                && topology.nodes().values().stream().filter(NodeInfo::isRunning).limit(1)
+                && (catalog.deletions() > 0
+                        || !catalog.tenants().rows().isEmpty()
+                        || !catalog.tenants().aclRows().isEmpty()
+                        || !catalog.groups().rows().isEmpty())
+                && topology.nodes().values().stream()
+                        .filter(NodeInfo::isRunning)
+                        .limit(1)
                         .anyMatch(first -> first.member().equals(node.config().self()));
     }
 
@@ -98,7 +104,9 @@ private @Nullable CatalogBackups beforeJournals;
     }
 
     private Optional<BackupRhythm> slowest() {
-        return Stream.concat(node.parts(BackupPart.class).stream().flatMap(BackupPart::rhythms), Stream.ofNullable(beforeJournals).map(CatalogBackups::rhythm))
+        return Stream.concat(
+                        node.parts(BackupPart.class).stream().flatMap(BackupPart::rhythms),
+                        Stream.ofNullable(beforeJournals).map(CatalogBackups::rhythm))
                 .max(Comparator.comparingLong(BackupRhythm::lagMillis));
     }
 

@@ -1,15 +1,14 @@
 package quire.feature.tiering.backup;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.feature.tiering.bucket.BucketService;
 import quire.model.metadata.ClusterState;
-import quire.spi.JournalContext;
 import quire.spi.NodeContext;
 
 /** Makes and deletes the backups of the metadata. The leader of journal 0 does so, by that journal's clock, or one node while there is no journal. */
@@ -49,7 +48,7 @@ final class CatalogBackups {
             rhythm.run(() -> whenCurrent(this::prune));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
-rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
+            rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
         }
     }
 
@@ -65,7 +64,8 @@ rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
         var name = new BackupName(
                 cluster.lineage().era().number(), cluster.version(), clock.getAsLong(), bucket.latestWallMillis(), 0);
         // Without a key, whoever reads the bucket could guess passwords at leisure.
-        SavedCatalog saved = SavedCatalog.of(cluster, bucket.catalogSecret().length > 0, Math.max(0, name.wallMillis() - askedAtMillis));
+        SavedCatalog saved = SavedCatalog.of(
+                cluster, bucket.catalogSecret().length > 0, Math.max(0, name.wallMillis() - askedAtMillis));
         return folder.write(name, saved::write)
                 .thenRunAsync(
                         () -> {

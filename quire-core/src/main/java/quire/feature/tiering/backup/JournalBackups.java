@@ -1,12 +1,9 @@
 package quire.feature.tiering.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -17,7 +14,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.bucket.BucketService;
-import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
@@ -49,7 +45,7 @@ final class JournalBackups {
     private final AtomicLong sequence;
     private final SortedSet<BackupName> known = new TreeSet<>(BackupName.NEWEST_FIRST);
     private boolean hasListed;
-private WallTimes wallTimes;
+    private WallTimes wallTimes;
 
     /** With any copies that a failed try has made since. */
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
@@ -63,7 +59,7 @@ private WallTimes wallTimes;
     private @Nullable BackupName oldestKept;
 
     JournalBackups(NodeContext node, JournalContext journal, AtomicLong sequence, RemovalLog removals) {
-this.removals = removals;
+        this.removals = removals;
         this.node = node;
         this.journal = journal;
         this.sequence = sequence;
@@ -79,7 +75,8 @@ this.removals = removals;
     }
 
     private BackupName nameOfNow() {
-        return new BackupName(epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
+        return new BackupName(
+                epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
     }
 
     boolean isSavedOrGone(long copyId) {
@@ -134,7 +131,10 @@ this.removals = removals;
                                 latest -> {
                                     known.addAll(names);
                                     hasListed = true;
-latest.ifPresent(found -> wallTimes = wallTimes.withBackups(names, found.name(), found.contents().doubtMillis()));
+                                    latest.ifPresent(found -> wallTimes = wallTimes.withBackups(
+                                            names,
+                                            found.name(),
+                                            found.contents().doubtMillis()));
                                     // After an accepted loss, its copies may hold other batches than the journal now
                                     // has at their offsets.
                                     long lossEpoch = Math.max(
@@ -173,27 +173,34 @@ latest.ifPresent(found -> wallTimes = wallTimes.withBackups(names, found.name(),
         return log.isOpen() && journal.replica().state().epoch() == epoch;
     }
 
-    
-
     private CompletableFuture<Void> save(long ledAtMillis) {
         BackupName name = nameOfNow();
         long version = node.cluster().version();
         rhythm.onBegun();
-long earliestMillis = bucket.earliestWallMillis();
-boolean mayTellMore = node.cluster().versions().allows(2);
+        long earliestMillis = bucket.earliestWallMillis();
+        boolean mayTellMore = node.cluster().versions().allows(2);
         List<Partition> leftOut = foreignCopies.waiting(previous);
         long lackedSinceMillis = leftOut.stream()
                 .mapToLong(Partition::bornMillis)
                 .reduce(node.service(UploadService.class).untieredSinceMillis(journal.id()), Math::min);
         long completeMillis = lackedSinceMillis == Long.MAX_VALUE
                 ? ledAtMillis
-                : Math.min(ledAtMillis, Math.max(stillCompleteMillis(), wallTimes.with(name.steadyMillis(), earliestMillis).at(lackedSinceMillis)));
+                : Math.min(
+                        ledAtMillis,
+                        Math.max(
+                                stillCompleteMillis(),
+                                wallTimes
+                                        .with(name.steadyMillis(), earliestMillis)
+                                        .at(lackedSinceMillis)));
         var draft = new ManifestDraft(
                 journal,
                 node.cluster().catalog(),
                 bucket.settings(),
                 completeMillis,
-                leftOut.stream().map(Partition::id).collect(Collectors.toSet()), previous, mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0, mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
+                leftOut.stream().map(Partition::id).collect(Collectors.toSet()),
+                previous,
+                mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0,
+                mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
         List<CopyObject> made = new ArrayList<>();
         return new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), draft.missing(), made)
                 .run()

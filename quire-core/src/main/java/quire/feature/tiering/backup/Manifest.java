@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.model.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +13,7 @@ import quire.model.PieceIds;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.MalformedException;
+import quire.model.codec.Since;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.Section;
 import quire.spi.PieceView;
@@ -35,7 +35,9 @@ record Manifest(
         List<List<Extent>> recent,
         List<SavedPiece> pieces,
         List<CopyObject> copies,
-        List<Section> entries, @Since(2) long doubtMillis, @Since(2) Removals removals) {
+        List<Section> entries,
+        @Since(2) long doubtMillis,
+        @Since(2) Removals removals) {
     /** @param extents all that it has, whether or not they are still wanted */
     record CopyObject(long madeMillis, List<Extent> extents) {
         ObjectName name() {
@@ -101,7 +103,9 @@ record Manifest(
                 .list(recent, (directory, o) -> o.bytes(Extent.encode(directory).array()))
                 .structs(pieces, SavedPiece::write)
                 .structs(copies, CopyObject::write)
-                .structs(entries, Section::write).int64(doubtMillis).struct(removals, Removals::write);
+                .structs(entries, Section::write)
+                .int64(doubtMillis)
+                .struct(removals, Removals::write);
     }
 
     static Manifest read(ByteReader in) {
@@ -112,6 +116,8 @@ record Manifest(
                 in.list(i -> Extent.decode(i.view())),
                 in.structs(SavedPiece::read),
                 in.structs(CopyObject::read),
-                in.structs(Section::read), in.int64(), in.struct(Removals::read));
+                in.structs(Section::read),
+                in.int64(),
+                in.struct(Removals::read));
     }
 }

@@ -48,7 +48,7 @@ final class ManifestDraft {
     private final List<CopyObject> kept = new ArrayList<>();
     private final Manifest manifest;
     private final Map<Long, Removals.Removal> removals = new TreeMap<>();
-private long tidyAtMillis = Long.MAX_VALUE;
+    private long tidyAtMillis = Long.MAX_VALUE;
 
     record Missing(PieceKey piece, long from, long to) {}
 
@@ -63,8 +63,10 @@ private long tidyAtMillis = Long.MAX_VALUE;
             BucketSettings settings,
             long completeMillis,
             Set<Long> leftOut,
-            Manifest.Legacy previous, long doubtMillis, Removals logged) {
-logged.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
+            Manifest.Legacy previous,
+            long doubtMillis,
+            Removals logged) {
+        logged.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
         this.previous = previous;
         this.state = context.replica().state();
         this.catalog = catalog;
@@ -83,16 +85,28 @@ logged.latest().forEach(removal -> removals.put(removal.topicNumber(), removal))
         previous.copies().forEach(object -> keepIfWorthIt(object, settings.objectBytes()));
         Tiers tiers = state.machine(Tiers.TYPE);
         this.manifest = new Manifest(
-                completeMillis, 0, tiers.forBackup(), tiers.map().recent(), pieces, kept, state.entriesForBackup(), doubtMillis, logged.equals(Removals.UNKNOWN) ? logged : new Removals(logged.knownFromMillis(), List.copyOf(removals.values())));
+                completeMillis,
+                0,
+                tiers.forBackup(),
+                tiers.map().recent(),
+                pieces,
+                kept,
+                state.entriesForBackup(),
+                doubtMillis,
+                logged.equals(Removals.UNKNOWN)
+                        ? logged
+                        : new Removals(logged.knownFromMillis(), List.copyOf(removals.values())));
     }
 
     private void add(Partition piece, List<Section> sections) {
-long number = Topic.numberOf(piece.id());
+        long number = Topic.numberOf(piece.id());
         if (!(catalog.topicOfPartition(PieceIds.partitionOf(piece.id())) instanceof Topic topic)) {
             // The metadata may have yet to tell of it.
             tidyAtMillis = nowMillis;
-if (RemovalLog.isDeleted(number, catalog)) { removals.put(number, new Removals.Removal(number, nowMillis, true, 0)); }
-return;
+            if (RemovalLog.isDeleted(number, catalog)) {
+                removals.put(number, new Removals.Removal(number, nowMillis, true, 0));
+            }
+            return;
         }
         Tiers.TieredEnd tiered = state.machine(Tiers.TYPE).endOf(piece.id());
         long bytesBeforeStart = piece.bytesEver() - piece.retainedBytes();
@@ -110,8 +124,11 @@ return;
             bytesEver = piece.bytesEver();
         }
         long unsavedBytes = piece.bytesEver() - bytesEver;
-removals.computeIfPresent(number, (_, last) -> new Removals.Removal(number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
-var extent = new SealedPiece(
+        removals.computeIfPresent(
+                number,
+                (_, last) -> new Removals.Removal(
+                        number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
+        var extent = new SealedPiece(
                 piece.piece().number(),
                 journal,
                 piece.startOffset(),

@@ -1,12 +1,12 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.Catalog;
-import quire.model.entry.Entry;
-import quire.spi.JournalContext;
-import quire.model.entry.Payload;
-import quire.model.PieceIds;
-import quire.model.metadata.Topic;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import quire.model.PieceIds;
+import quire.model.entry.Entry;
+import quire.model.entry.Payload;
+import quire.model.metadata.Catalog;
+import quire.model.metadata.Topic;
+import quire.spi.JournalContext;
 
 /** Gathers a journal's recent {@link Removals}. Every replica keeps one, so that a new leader knows of its predecessor's. */
 final class RemovalLog {
@@ -53,9 +53,13 @@ final class RemovalLog {
 
     /** Without their unsaved bytes, which only the backup knows. */
     Removals snapshot(Catalog catalog) {
-        return new Removals(knownFromMillis, times.keySet().longStream()
-                .mapToObj(number -> new Removals.Removal(number, times.get(number), isDeleted(number, catalog), 0))
-                .toList());
+        return new Removals(
+                knownFromMillis,
+                times.keySet()
+                        .longStream()
+                        .mapToObj(number ->
+                                new Removals.Removal(number, times.get(number), isDeleted(number, catalog), 0))
+                        .toList());
     }
 
     /** A topic that the catalog lacks may also be one that this node has yet to hear of. */

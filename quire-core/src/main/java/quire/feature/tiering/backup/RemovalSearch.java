@@ -1,26 +1,27 @@
 package quire.feature.tiering.backup;
 
-import java.util.function.BinaryOperator;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import quire.model.Piece;
-import quire.model.PieceIds;
-import quire.feature.tiering.object.PieceKey;
-import quire.model.entry.SavedPiece;
-import quire.model.entry.SealedPiece;
-import java.util.SortedMap;
-import quire.feature.tiering.object.Span;
-import quire.model.metadata.Topic;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.backup.SavedTopics.Kept;
+import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.object.Span;
+import quire.model.Piece;
+import quire.model.PieceIds;
+import quire.model.entry.SavedPiece;
+import quire.model.entry.SealedPiece;
+import quire.model.metadata.Topic;
 
 /**
  * Finds the topics that may have lost messages between the time that a restore states and its backups, which are all later. What the
@@ -75,11 +76,14 @@ final class RemovalSearch {
         Removals removals = restored.contents().removals();
         long originMillis = name.wallMillis() - name.steadyMillis();
         lastBackupMillis = Math.max(lastBackupMillis, name.wallMillis());
-        unlistedMillis = Math.max(unlistedMillis, removals.equals(Removals.UNKNOWN) ? name.wallMillis() : originMillis + removals.knownFromMillis());
+        unlistedMillis = Math.max(
+                unlistedMillis,
+                removals.equals(Removals.UNKNOWN) ? name.wallMillis() : originMillis + removals.knownFromMillis());
         Map<Long, Long> unsavedBytes = new HashMap<>();
         for (Removals.Removal removal : removals.latest()) {
             unsavedBytes.put(removal.topicNumber(), removal.unsavedBytes());
-            (removal.isTopicDeleted() ? deletedMillis : removedMillis).merge(removal.topicNumber(), originMillis + removal.timeMillis(), Math::max);
+            (removal.isTopicDeleted() ? deletedMillis : removedMillis)
+                    .merge(removal.topicNumber(), originMillis + removal.timeMillis(), Math::max);
         }
         restored.contents().pieces().forEach(saved -> add(saved, unsavedBytes.get(Topic.numberOf(saved.id()))));
     }
@@ -91,11 +95,17 @@ final class RemovalSearch {
             // It was deleted between this backup and the catalog's.
             deletedMillis.put(Topic.numberOf(saved.id()), Long.MAX_VALUE);
         }
-heldStarts.put(keyOf(saved), own.startOffset());
+        heldStarts.put(keyOf(saved), own.startOffset());
         if (!PieceIds.isCopy(saved.id())) {
-            long start = piece.gaps().skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own).startOffset());
-            long bytes = unsavedBytes == null || piece.sealed() ? Long.MAX_VALUE : own.retainedBytes() + piece.bytesInHistory() + unsavedBytes;
-            partitions.merge(PieceIds.partitionOf(saved.id()), new Latest(piece, start, bytes),
+            long start = piece.gaps()
+                    .skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own)
+                            .startOffset());
+            long bytes = unsavedBytes == null || piece.sealed()
+                    ? Long.MAX_VALUE
+                    : own.retainedBytes() + piece.bytesInHistory() + unsavedBytes;
+            partitions.merge(
+                    PieceIds.partitionOf(saved.id()),
+                    new Latest(piece, start, bytes),
                     (one, other) -> one.piece.number() > other.piece.number() ? one : other);
         }
     }
@@ -111,11 +121,13 @@ heldStarts.put(keyOf(saved), own.startOffset());
     CompletableFuture<Void> compare(Found<Manifest> earlier, BackupName first, BackupName restored, long statedMillis) {
         // Another journal may have decided a trim, as late as its own backup.
         long nowMillis = restored.steadyMillis() + lastBackupMillis - restored.wallMillis();
-        long firstCompleteMillis = first.steadyMillis() - (earlier.name().wallMillis() - earlier.contents().completeMillis());
+        long firstCompleteMillis = first.steadyMillis()
+                - (earlier.name().wallMillis() - earlier.contents().completeMillis());
         Map<PieceKey, Consumer<Span>> doubts = new HashMap<>();
         for (SavedPiece saved : earlier.contents().pieces()) {
             long number = Topic.numberOf(saved.id());
-            if (!(topics.atFirst(number) instanceof Kept kept) || kept.topic().name().equals(Topic.GROUPS)) {
+            if (!(topics.atFirst(number) instanceof Kept kept)
+                    || kept.topic().name().equals(Topic.GROUPS)) {
                 continue;
             }
             if (topics.atLast(number) instanceof Kept later && wouldDropMore(saved, kept, later, nowMillis)) {
@@ -131,20 +143,28 @@ heldStarts.put(keyOf(saved), own.startOffset());
                 }
                 continue;
             }
-            boolean isNew = saved.bornMillis() > first.steadyMillis() && saved.piece().number() == 0;
-            if (!kept.compacts() && !saved.piece().sealed() && latest.piece.cleanedEnd() > (isNew ? 0 : saved.piece().cleanedEnd())) {
+            boolean isNew =
+                    saved.bornMillis() > first.steadyMillis() && saved.piece().number() == 0;
+            if (!kept.compacts()
+                    && !saved.piece().sealed()
+                    && latest.piece.cleanedEnd() > (isNew ? 0 : saved.piece().cleanedEnd())) {
                 note(number, Cause.KEEPS_LESS);
             }
             long from = isNew ? 0 : saved.extent().startOffset();
             long to = restoredStart(saved, latest);
-            if (from < to && (kept.bytes() == Long.MAX_VALUE || (latest.mostBytes < kept.bytes() && !kept.compacts()))) {
+            if (from < to
+                    && (kept.bytes() == Long.MAX_VALUE || (latest.mostBytes < kept.bytes() && !kept.compacts()))) {
                 long expiredMillis = nowMillis - kept.millis();
-                boolean wereUnsaved = to > saved.extent().endOffset() || from < saved.extent().startOffset();
-                if (wereUnsaved ? firstCompleteMillis > expiredMillis : saved.extent().oldestMillis() > expiredMillis) {
+                boolean wereUnsaved =
+                        to > saved.extent().endOffset() || from < saved.extent().startOffset();
+                if (wereUnsaved
+                        ? firstCompleteMillis > expiredMillis
+                        : saved.extent().oldestMillis() > expiredMillis) {
                     note(number, Cause.RECORDS_DELETED);
                 } else {
                     doubts.put(keyOf(saved), span -> {
-                        if (span.endOffset() > from && span.baseOffset() < to
+                        if (span.endOffset() > from
+                                && span.baseOffset() < to
                                 && (span.endOffset() <= to ? span.lastMillis() : span.firstMillis()) > expiredMillis) {
                             note(number, Cause.RECORDS_DELETED);
                         }
@@ -153,16 +173,21 @@ heldStarts.put(keyOf(saved), own.startOffset());
             }
         }
         // Only the map tells how old the last of the removed messages were.
-        return doubts.isEmpty() ? completedFuture(null) : objects.forEachExtent(earlier.contents(),
-                extent -> doubts.getOrDefault(extent.piece(), _ -> {}).accept(extent.span()));
+        return doubts.isEmpty()
+                ? completedFuture(null)
+                : objects.forEachExtent(
+                        earlier.contents(),
+                        extent -> doubts.getOrDefault(extent.piece(), _ -> {}).accept(extent.span()));
     }
 
     /** Whether the restored cluster would itself remove some of the piece, which the earlier settings kept. */
     private static boolean wouldDropMore(SavedPiece saved, Kept before, Kept after, long nowMillis) {
         SealedPiece own = saved.extent();
-        return !own.isEmpty() && ((after.compacts() && !before.compacts())
-                || (after.millis() < before.millis() && nowMillis - own.oldestMillis() > after.millis())
-                || (after.bytes() < before.bytes() && own.retainedBytes() + saved.piece().bytesInHistory() > after.bytes()));
+        return !own.isEmpty()
+                && ((after.compacts() && !before.compacts())
+                        || (after.millis() < before.millis() && nowMillis - own.oldestMillis() > after.millis())
+                        || (after.bytes() < before.bytes()
+                                && own.retainedBytes() + saved.piece().bytesInHistory() > after.bytes()));
     }
 
     /** A piece that the partition still lists may have been freed by the time of its own journal's backup. */

@@ -1,8 +1,9 @@
 package quire.feature.tiering.backup;
 
+import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
-import java.util.List;
+
 /**
  * When a journal last let go of each topic's messages, for whatever reason. Times are the journal's.
  *

@@ -1,12 +1,10 @@
 package quire.feature.tiering.backup;
 
-import java.time.temporal.ChronoUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
-import java.util.ArrayList;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.PrefixOwner;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.GroupSettings;
-import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Restoration;
 import quire.model.metadata.RestoreStep;
@@ -39,7 +34,7 @@ import quire.spi.PeerCalls;
 
 /** One try at a restore. The controller remembers that one has begun, so any node can try again. */
 public final class Restore {
-    
+
     private static final int BYTES_PER_COMMAND = 128 << 10;
 
     private static final PeerCalls.Patience LOADING = PeerCalls.Patience.repeating(90_000, 500);
@@ -51,10 +46,10 @@ public final class Restore {
     private final OptionalLong asOfMillis;
     private final Map<Integer, BackupLoaded> loaded = new ConcurrentHashMap<>();
     private final boolean acceptsMissing;
-private volatile @Nullable RestorePlan plan;
+    private volatile @Nullable RestorePlan plan;
 
     Restore(NodeContext node, OperatorErrand errand, String prefix, OptionalLong asOfMillis, boolean acceptsMissing) {
-this.acceptsMissing = acceptsMissing;
+        this.acceptsMissing = acceptsMissing;
         this.node = node;
         this.errand = errand;
         this.bucket = node.service(BucketService.class);
@@ -63,7 +58,8 @@ this.acceptsMissing = acceptsMissing;
     }
 
     /** Null until it has been made. Any thread may ask. */
-public @Nullable RestorePlan plan() { return plan;
+    public @Nullable RestorePlan plan() {
+        return plan;
     }
 
     /** Any thread may ask. */
@@ -75,18 +71,27 @@ public @Nullable RestorePlan plan() { return plan;
     public long run() {
         errand.require(errand.await(node.barrier().sync()), "no controller answers");
         Restoration earlier = node.cluster().restoration();
-        RestorePlan checked = RestorePlanner.plan(bucket, errand, new Restoration.Source(ownerOf(bucket.bucket().under(prefix)), prefix),
+        RestorePlan checked = RestorePlanner.plan(
+                bucket,
+                errand,
+                new Restoration.Source(ownerOf(bucket.bucket().under(prefix)), prefix),
                 asOfMillis.isEmpty() && earlier.isUnderWay() ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
         plan = checked;
-        errand.require(acceptsMissing || checked.missing().isEmpty(),
-                "messages from before %s may be missing, so nothing has been changed".formatted(Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS)));
+        errand.require(
+                acceptsMissing || checked.missing().isEmpty(),
+                "messages from before %s may be missing, so nothing has been changed"
+                        .formatted(
+                                Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS)));
 
         SavedCatalog saved = checked.catalog();
-        errand.order(new RestoreStep.Begin(new Restoration(true, checked.asOfMillis(), checked.sources(), false), checked.journals()));
+        errand.order(new RestoreStep.Begin(
+                new Restoration(true, checked.asOfMillis(), checked.sources(), false), checked.journals()));
         addRows(saved.rows());
         var manifests = List.copyOf(checked.manifests().entrySet());
-        errand.forEachJournal(manifests.size(),
-                index -> load(manifests.get(index).getKey(), manifests.get(index).getValue()),
+        errand.forEachJournal(
+                manifests.size(),
+                index ->
+                        load(manifests.get(index).getKey(), manifests.get(index).getValue()),
                 (reply, index) -> onLoaded(reply, manifests.get(index).getKey()));
         int epoch = IntStream.concat(
                         saved.journals().stream().mapToInt(JournalRow::epoch),
@@ -146,7 +151,7 @@ public @Nullable RestorePlan plan() { return plan;
     }
 
     private CompletableFuture<Optional<BackupLoaded>> load(int journal, BackupName manifest) {
-String name = node.cluster().versions().allows(2) ? manifest.text() : "";
+        String name = node.cluster().versions().allows(2) ? manifest.text() : "";
         return completedFuture(journal)
                 .thenComposeAsync(
                         _ -> node.calls()

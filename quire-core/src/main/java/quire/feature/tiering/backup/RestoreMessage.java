@@ -1,11 +1,11 @@
 package quire.feature.tiering.backup;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.codec.ByteReader;
+import quire.model.codec.Since;
 import quire.model.metadata.CommitFloor;
 import quire.spi.MessageFamily;
 
@@ -17,7 +17,7 @@ public sealed interface RestoreMessage extends Message {
     }
 
     /** @param backup the name of the one that the restore has checked; if empty, the latest from before the restore's time */
-record LoadBackup(int journal, long id, @Since(2) String backup) implements RestoreMessage, JournalMessage {}
+    record LoadBackup(int journal, long id, @Since(2) String backup) implements RestoreMessage, JournalMessage {}
 
     /**
      * The numbers are all 0 if the journal had no backup.
@@ -44,7 +44,8 @@ record LoadBackup(int journal, long id, @Since(2) String backup) implements Rest
             .add(
                     184,
                     LoadBackup.class,
-                    (m, out) -> out.int32(m.journal()).int64(m.id()).string(m.backup()), in -> new LoadBackup(in.int32(), in.int64(), in.string()))
+                    (m, out) -> out.int32(m.journal()).int64(m.id()).string(m.backup()),
+                    in -> new LoadBackup(in.int32(), in.int64(), in.string()))
             .add(
                     185,
                     BackupLoaded.class,

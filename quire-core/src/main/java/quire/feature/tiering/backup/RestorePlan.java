@@ -1,9 +1,10 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.JournalKind;
 import java.util.List;
-import quire.model.metadata.Restoration;
 import java.util.SortedMap;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.Restoration;
+
 /**
  * What a restore from one cluster's backups would give. {@link RestorePlanner} makes it.
  *

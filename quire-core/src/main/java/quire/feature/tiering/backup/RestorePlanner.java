@@ -1,27 +1,28 @@
 package quire.feature.tiering.backup;
 
-import java.util.ArrayList;
-import quire.feature.tiering.bucket.BucketService;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Instant;
-import java.util.stream.IntStream;
-import quire.model.metadata.JournalKind;
-import quire.model.metadata.JournalRow;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import quire.feature.tiering.object.ObjectName;
 import java.util.Optional;
 import java.util.OptionalLong;
-import quire.model.metadata.Restoration;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
-import quire.model.metadata.Topic;
 import java.util.TreeMap;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quire.feature.tiering.backup.BackupFolder.Found;
+import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.object.ObjectName;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Restoration;
+import quire.model.metadata.Topic;
 
 /** Chooses one cluster's backups for a restore, and checks them against each other and the objects that they name. It only reads. */
 final class RestorePlanner {
@@ -31,7 +32,8 @@ final class RestorePlanner {
     /** A journal that is in so many of the catalog's backups has had time for one of its own. */
     private static final int BACKUPS_OF_A_YOUNG_JOURNAL = 2;
 
-    private record Checked(List<BackupName> listed, Optional<Found<Manifest>> chosen, Map<ObjectName, Set<Long>> lost) {}
+    private record Checked(
+            List<BackupName> listed, Optional<Found<Manifest>> chosen, Map<ObjectName, Set<Long>> lost) {}
 
     private final BucketService bucket;
     private final OperatorErrand errand;
@@ -53,11 +55,13 @@ final class RestorePlanner {
     private long completeMillis;
 
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
-    static RestorePlan plan(BucketService bucket, OperatorErrand errand, Restoration.Source source, OptionalLong asOfMillis) {
+    static RestorePlan plan(
+            BucketService bucket, OperatorErrand errand, Restoration.Source source, OptionalLong asOfMillis) {
         return new RestorePlanner(bucket, errand, source, asOfMillis).plan();
     }
 
-    private RestorePlanner(BucketService bucket, OperatorErrand errand, Restoration.Source source, OptionalLong asOfMillis) {
+    private RestorePlanner(
+            BucketService bucket, OperatorErrand errand, Restoration.Source source, OptionalLong asOfMillis) {
         this.bucket = bucket;
         this.errand = errand;
         this.source = source;
@@ -65,12 +69,16 @@ final class RestorePlanner {
         this.catalogFolder = BackupFolder.ofCatalog(bucket, bucket.bucket().under(source.prefix()), source.clusterId());
         List<BackupName> listed = errand.await(catalogFolder.list());
         Found<SavedCatalog> chosen = errand.await(catalogFolder.readFirst(eligible(listed), SavedCatalog::read))
-                .orElseThrow(() -> new IllegalStateException("the prefix '%s' %s".formatted(source.prefix(), lackOf(listed))));
+                .orElseThrow(() ->
+                        new IllegalStateException("the prefix '%s' %s".formatted(source.prefix(), lackOf(listed))));
         this.catalogs = from(chosen.name(), listed);
         this.catalog = chosen.contents();
         this.completeMillis = completeMillisOf(chosen);
         this.topics = new SavedTopics(catalog);
-        this.objects = new SavedObjects(bucket, Stream.concat(Stream.of(source), catalog.restoration().sources().stream()).toList());
+        this.objects = new SavedObjects(
+                bucket,
+                Stream.concat(Stream.of(source), catalog.restoration().sources().stream())
+                        .toList());
         this.removals = new RemovalSearch(topics, objects);
     }
 
@@ -81,12 +89,21 @@ final class RestorePlanner {
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
         errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
-        removals.result(completeMillis).forEach((number, cause) -> missing.add(
-                "%s: %s after that time, or just before it".formatted(topics.nameOf(number), cause.text)));
+        removals.result(completeMillis)
+                .forEach((number, cause) -> missing.add(
+                        "%s: %s after that time, or just before it".formatted(topics.nameOf(number), cause.text)));
         SortedMap<Integer, BackupName> chosen = new TreeMap<>();
         manifests.forEach((journal, names) -> chosen.put(journal, names.getFirst()));
-        long latestMillis = chosen.values().stream().mapToLong(BackupName::wallMillis).reduce(catalogs.getFirst().wallMillis(), Math::max);
-        return new RestorePlan(objects.sources(), catalog, journals, chosen, asOfMillis.orElse(latestMillis), completeMillis,
+        long latestMillis = chosen.values().stream()
+                .mapToLong(BackupName::wallMillis)
+                .reduce(catalogs.getFirst().wallMillis(), Math::max);
+        return new RestorePlan(
+                objects.sources(),
+                catalog,
+                journals,
+                chosen,
+                asOfMillis.orElse(latestMillis),
+                completeMillis,
                 missing.stream().distinct().toList());
     }
 
@@ -99,7 +116,9 @@ final class RestorePlanner {
     }
 
     private List<BackupName> eligible(List<BackupName> names) {
-        return names.stream().filter(name -> name.wallMillis() <= asOfMillis.orElse(Long.MAX_VALUE)).toList();
+        return names.stream()
+                .filter(name -> name.wallMillis() <= asOfMillis.orElse(Long.MAX_VALUE))
+                .toList();
     }
 
     private static List<BackupName> from(BackupName first, List<BackupName> names) {
@@ -108,7 +127,9 @@ final class RestorePlanner {
 
     /** Up to the one that was the newest at that time. */
     private List<BackupName> sinceStatedTime(List<BackupName> names) {
-        long later = names.stream().takeWhile(name -> name.wallMillis() > completeMillis).count();
+        long later = names.stream()
+                .takeWhile(name -> name.wallMillis() > completeMillis)
+                .count();
         return names.stream().limit(later + 1).toList();
     }
 
@@ -116,12 +137,17 @@ final class RestorePlanner {
         if (listed.isEmpty() || !eligible(listed).isEmpty()) {
             return listed.isEmpty() ? "has no backup" : "has only damaged backups";
         }
-        return "has no backup from before %s (its oldest is from %s)".formatted(
-                Instant.ofEpochMilli(asOfMillis.orElseThrow()), Instant.ofEpochMilli(listed.getLast().wallMillis()));
+        return "has no backup from before %s (its oldest is from %s)"
+                .formatted(
+                        Instant.ofEpochMilli(asOfMillis.orElseThrow()),
+                        Instant.ofEpochMilli(listed.getLast().wallMillis()));
     }
 
     private long completeMillisOf(Found<SavedCatalog> saved) {
-        return corrected(saved.name().wallMillis() - saved.contents().doubtMillis(), saved.name(), saved.contents().doubtMillis());
+        return corrected(
+                saved.name().wallMillis() - saved.contents().doubtMillis(),
+                saved.name(),
+                saved.contents().doubtMillis());
     }
 
     /** A backup that seems to be from the future had a clock that was at least so far ahead. */
@@ -131,24 +157,28 @@ final class RestorePlanner {
 
     /** A journal that is younger than the catalog's backup may have the only copy of a compacted partition. It comes back as a quiet one. */
     private List<JournalKind> journals() {
-        List<JournalKind> kinds = new ArrayList<>(catalog.journals().stream().map(JournalRow::kind).toList());
+        List<JournalKind> kinds = new ArrayList<>(
+                catalog.journals().stream().map(JournalRow::kind).toList());
         for (int searched = -1; searched < kinds.size(); ) {
             int first = kinds.size();
             searched = first;
-            errand.forEachJournal(JOURNALS_PER_SEARCH, index -> folderOf(first + index).list(), (names, index) -> {
-                if (!eligible(names).isEmpty()) {
-                    kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
-                }
-            });
+            errand.forEachJournal(
+                    JOURNALS_PER_SEARCH, index -> folderOf(first + index).list(), (names, index) -> {
+                        if (!eligible(names).isEmpty()) {
+                            kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
+                        }
+                    });
         }
         return kinds;
     }
 
     private CompletableFuture<Checked> check(int journal) {
         BackupFolder folder = folderOf(journal);
-        return folder.list().thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
-                .thenCompose(chosen -> chosen.map(found -> objects.lostOf(found.contents())).orElse(completedFuture(Map.of()))
-                        .thenApply(lost -> new Checked(listed, chosen, lost))));
+        return folder.list()
+                .thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
+                        .thenCompose(chosen -> chosen.map(found -> objects.lostOf(found.contents()))
+                                .orElse(completedFuture(Map.of()))
+                                .thenApply(lost -> new Checked(listed, chosen, lost))));
     }
 
     private void add(Checked checked, int journal) {
@@ -161,29 +191,48 @@ final class RestorePlanner {
         manifests.put(journal, from(chosen.name(), checked.listed));
         removals.add(chosen);
         if (manifest.completeMillis() > 0) {
-            completeMillis = Math.min(completeMillis, corrected(manifest.completeMillis(), chosen.name(), manifest.doubtMillis()));
+            completeMillis = Math.min(
+                    completeMillis, corrected(manifest.completeMillis(), chosen.name(), manifest.doubtMillis()));
         } else {
             addUnsaved(journal, "has no backup from after its first uploads");
         }
         Map<Long, ObjectName> examples = new TreeMap<>();
         checked.lost.forEach((object, numbers) -> numbers.forEach(number -> examples.putIfAbsent(number, object)));
-        examples.forEach((number, object) -> missing.add("%s: the bucket has lost objects with its messages, such as %s".formatted(topics.nameOf(number), object)));
+        examples.forEach((number, object) -> missing.add("%s: the bucket has lost objects with its messages, such as %s"
+                .formatted(topics.nameOf(number), object)));
     }
 
     /** A young journal rightly has nothing saved, and nothing from before it was made. */
     private void addUnsaved(int journal, String lack) {
-        for (BackupName name : catalogs.stream().limit(1 + BACKUPS_OF_A_YOUNG_JOURNAL).toList()) {
-            if (readCatalog(name).orElse(null) instanceof Found<SavedCatalog> then && journal >= then.contents().journals().size()
-                    && then.contents().restoration().sources().equals(catalog.restoration().sources())) {
+        for (BackupName name :
+                catalogs.stream().limit(1 + BACKUPS_OF_A_YOUNG_JOURNAL).toList()) {
+            if (readCatalog(name).orElse(null) instanceof Found<SavedCatalog> then
+                    && journal >= then.contents().journals().size()
+                    && then.contents()
+                            .restoration()
+                            .sources()
+                            .equals(catalog.restoration().sources())) {
                 completeMillis = Math.min(completeMillis, completeMillisOf(then));
                 return;
             }
         }
         List<String> born = catalog.rows().topics().stream()
-                .filter(topic -> IntStream.range(0, topic.partitionCount()).anyMatch(index -> topic.birthJournal(index) == journal))
-                .map(Topic::name).sorted().toList();
-        missing.add("journal %d %s; it held the partitions that had moved there, and some of %d topics%s".formatted(journal, lack, born.size(),
-                born.isEmpty() ? "" : born.stream().limit(TOPICS_PER_LINE).collect(Collectors.joining(", ", ": ", born.size() > TOPICS_PER_LINE ? " and others" : ""))));
+                .filter(topic -> IntStream.range(0, topic.partitionCount())
+                        .anyMatch(index -> topic.birthJournal(index) == journal))
+                .map(Topic::name)
+                .sorted()
+                .toList();
+        missing.add("journal %d %s; it held the partitions that had moved there, and some of %d topics%s"
+                .formatted(
+                        journal,
+                        lack,
+                        born.size(),
+                        born.isEmpty()
+                                ? ""
+                                : born.stream()
+                                        .limit(TOPICS_PER_LINE)
+                                        .collect(Collectors.joining(
+                                                ", ", ": ", born.size() > TOPICS_PER_LINE ? " and others" : ""))));
     }
 
     private CompletableFuture<Void> compare(int journal) {
@@ -191,7 +240,9 @@ final class RestorePlanner {
         CompletableFuture<Void> done = completedFuture(null);
         for (BackupName name : names) {
             done = done.thenCompose(_ -> folderOf(journal).readAny(List.of(name), Manifest::read))
-                    .thenCompose(read -> read.map(earlier -> removals.compare(earlier, names.getLast(), names.getFirst(), completeMillis)).orElse(completedFuture(null)));
+                    .thenCompose(read -> read.map(earlier ->
+                                    removals.compare(earlier, names.getLast(), names.getFirst(), completeMillis))
+                            .orElse(completedFuture(null)));
         }
         return done;
     }

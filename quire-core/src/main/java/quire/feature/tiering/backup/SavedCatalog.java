@@ -1,9 +1,9 @@
 package quire.feature.tiering.backup;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.ClusterState;
@@ -25,7 +25,8 @@ public record SavedCatalog(
         long nextProducerId,
         long offsetFloor,
         Restoration restoration,
-        CatalogImage.Rows rows, @Since(2) long doubtMillis) {
+        CatalogImage.Rows rows,
+        @Since(2) long doubtMillis) {
     /** For the engine thread. It copies only references, and the rows are immutable. */
     static SavedCatalog of(ClusterState cluster, boolean keepsLogins, long doubtMillis) {
         Catalog catalog = cluster.catalog();
@@ -43,7 +44,9 @@ public record SavedCatalog(
                 catalog.nextTopicNumber(),
                 cluster.nextProducerId(),
                 cluster.acceptedLosses().offsetFloor(),
-                cluster.restoration(), rows, cluster.versions().allows(2) ? doubtMillis : 0);
+                cluster.restoration(),
+                rows,
+                cluster.versions().allows(2) ? doubtMillis : 0);
     }
 
     private static Tenant withoutLogins(Tenant tenant) {
@@ -60,7 +63,8 @@ public record SavedCatalog(
                 .int64(nextProducerId)
                 .int64(offsetFloor)
                 .struct(restoration, Restoration::write)
-                .struct(rows, CatalogImage.Rows::write).int64(doubtMillis);
+                .struct(rows, CatalogImage.Rows::write)
+                .int64(doubtMillis);
     }
 
     public static SavedCatalog read(ByteReader in) {
@@ -70,6 +74,7 @@ public record SavedCatalog(
                 in.int64(),
                 in.int64(),
                 in.struct(Restoration::read),
-                in.struct(CatalogImage.Rows::read), in.int64());
+                in.struct(CatalogImage.Rows::read),
+                in.int64());
     }
 }

@@ -1,28 +1,30 @@
 package quire.feature.tiering.backup;
 
-import quire.spi.Bucket;
-import quire.feature.tiering.bucket.BucketService;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import quire.feature.tiering.object.Extent;
-import quire.feature.tiering.bucket.Failures;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.Failures;
+import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
-import java.util.function.Predicate;
-import quire.model.metadata.Restoration;
 import quire.feature.tiering.state.Retirements;
 import quire.feature.tiering.state.Run;
 import quire.model.entry.SavedPiece;
-import java.util.Set;
+import quire.model.metadata.Restoration;
 import quire.model.metadata.Topic;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import quire.spi.Bucket;
+
 /**
  * Reads about the objects that manifests name, without a journal. Its futures complete on any thread.
  *
@@ -32,8 +34,12 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
     private static final int PAGE_ROWS = 4096;
 
     private Bucket holderOf(ObjectName object) {
-        return service.bucket().under(sources.stream().filter(source -> source.clusterId() == object.clusterId())
-                .findFirst().orElse(sources.getFirst()).prefix());
+        return service.bucket()
+                .under(sources.stream()
+                        .filter(source -> source.clusterId() == object.clusterId())
+                        .findFirst()
+                        .orElse(sources.getFirst())
+                        .prefix());
     }
 
     /** One at a time. A run of the map that is lost is passed over, since a restored journal makes its map anew from the objects. */
@@ -43,13 +49,15 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
         CompletableFuture<Void> done = completedFuture(null);
         for (Run run : manifest.tiers().runs()) {
             done = done.thenCompose(_ -> scan(run, Extent.before(Retirements.PIECE), visitor))
-                    .exceptionallyCompose(failure -> Failures.isLoss(failure) ? completedFuture(null) : failedFuture(failure));
+                    .exceptionallyCompose(
+                            failure -> Failures.isLoss(failure) ? completedFuture(null) : failedFuture(failure));
         }
         return done;
     }
 
     private CompletableFuture<Void> scan(Run run, Extent last, Consumer<Extent> visitor) {
-        return service.checked(() -> run.tree().scan(holderOf(run.object()), last.piece(), last.span().endOffset(), PAGE_ROWS))
+        return service.checked(() -> run.tree()
+                        .scan(holderOf(run.object()), last.piece(), last.span().endOffset(), PAGE_ROWS))
                 .thenCompose(rows -> {
                     rows.forEach(visitor);
                     return rows.size() < PAGE_ROWS ? completedFuture(null) : scan(run, rows.getLast(), visitor);
@@ -69,29 +77,35 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
                     }
                 })
                 .thenCompose(_ -> removePresent(unseen))
-                .thenCompose(_ -> unseen.isEmpty() ? completedFuture(null) : forEachExtent(manifest, extent -> {
-                    if (unseen.contains(extent.place().object()) && isNeeded.test(extent)) {
-                        lost.computeIfAbsent(extent.place().object(), _ -> new TreeSet<>()).add(Topic.numberOf(extent.piece().pieceId()));
-                    }
-                }))
+                .thenCompose(_ -> unseen.isEmpty()
+                        ? completedFuture(null)
+                        : forEachExtent(manifest, extent -> {
+                            if (unseen.contains(extent.place().object()) && isNeeded.test(extent)) {
+                                lost.computeIfAbsent(extent.place().object(), _ -> new TreeSet<>())
+                                        .add(Topic.numberOf(extent.piece().pieceId()));
+                            }
+                        }))
                 .thenApply(_ -> lost);
     }
 
     /** A listing may leave some out, so those are asked for by name. */
     private CompletableFuture<Void> removePresent(Set<ObjectName> objects) {
         Map<String, Bucket> folders = new TreeMap<>();
-        objects.forEach(object -> folders.computeIfAbsent(ObjectName.folder(object.clusterId(), object.journal()), _ -> holderOf(object)));
+        objects.forEach(object -> folders.computeIfAbsent(
+                ObjectName.folder(object.clusterId(), object.journal()), _ -> holderOf(object)));
         CompletableFuture<Void> listed = completedFuture(null);
         for (var folder : folders.entrySet()) {
             listed = listed.thenCompose(_ -> BackupFolder.listAll(folder.getValue(), folder.getKey()))
-                    .thenAccept(all -> all.forEach(each -> ObjectName.parse(each.key()).ifPresent(objects::remove)));
+                    .thenAccept(all ->
+                            all.forEach(each -> ObjectName.parse(each.key()).ifPresent(objects::remove)));
         }
         return listed.thenCompose(_ -> {
             CompletableFuture<Void> asked = completedFuture(null);
             for (ObjectName object : List.copyOf(objects)) {
                 asked = asked.thenCompose(_ -> holderOf(object).get(object.key(), 0, 1))
                         .thenRun(() -> objects.remove(object))
-                        .exceptionallyCompose(failure -> Failures.isNoSuchObject(failure) ? completedFuture(null) : failedFuture(failure));
+                        .exceptionallyCompose(failure ->
+                                Failures.isNoSuchObject(failure) ? completedFuture(null) : failedFuture(failure));
             }
             return asked;
         });

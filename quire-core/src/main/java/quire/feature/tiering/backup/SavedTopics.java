@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
+
 /** The topics in a stretch of the catalog's backups, by each of their numbers, and how much they were to keep. */
 final class SavedTopics {
     /** Either limit is {@code Long.MAX_VALUE} if there is none. */
@@ -17,7 +18,7 @@ final class SavedTopics {
     private final Map<Long, Kept> earliest = new HashMap<>();
     private final Map<Long, Kept> latest;
     private final long nextNumber;
-private long earliestNextNumber;
+    private long earliestNextNumber;
 
     SavedTopics(SavedCatalog newest) {
         addEarlier(newest);
@@ -26,7 +27,7 @@ private long earliestNextNumber;
     }
 
     void addEarlier(SavedCatalog saved) {
-earliestNextNumber = saved.nextTopicNumber();
+        earliestNextNumber = saved.nextTopicNumber();
         Tenants tenants = Tenants.of(saved.rows().tenants());
         for (Topic topic : saved.rows().topics()) {
             long millis = topic.cleanup().deletes() ? tenants.retentionMillis(topic) : -1;
@@ -37,19 +38,25 @@ earliestNextNumber = saved.nextTopicNumber();
     }
 
     /** By the earliest backup that has the topic. */
-    @Nullable Kept atFirst(long number) {
+    @Nullable
+    Kept atFirst(long number) {
         return earliest.get(number);
     }
 
     /** Null if the newest backup lacks the topic. */
-    @Nullable Kept atLast(long number) {
+    @Nullable
+    Kept atLast(long number) {
         return latest.get(number);
     }
 
     /** Whether it existed at any time from the earliest backup to the newest, even if only between two. */
-boolean hasExisted(long number) { return earliest.containsKey(number) || (number >= earliestNextNumber && number < nextNumber); }
+    boolean hasExisted(long number) {
+        return earliest.containsKey(number) || (number >= earliestNextNumber && number < nextNumber);
+    }
 
     String nameOf(long number) {
-        return atFirst(number) instanceof Kept kept ? kept.topic().name() : "a short-lived topic with the number " + number;
+        return atFirst(number) instanceof Kept kept
+                ? kept.topic().name()
+                : "a short-lived topic with the number " + number;
     }
 }

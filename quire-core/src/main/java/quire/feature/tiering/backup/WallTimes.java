@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /**
  * Turns a journal's times into wall times that aren't too late. The journal's clock stands still while it has no leader, so this counts
  * forward from a moment at which both were read.
@@ -27,8 +28,8 @@ record WallTimes(NavigableMap<Long, Long> readings) {
     /** Adds those of earlier leaders. Only the latest backup has been read, so only its own leader's clock can be judged. */
     WallTimes withBackups(List<BackupName> names, BackupName latest, long doubtMillis) {
         var more = new TreeMap<>(readings);
-        names.forEach(name -> more.putIfAbsent(name.steadyMillis(),
-                name.wallMillis() - (name.epoch() == latest.epoch() ? 0 : MAX_DOUBT_MILLIS)));
+        names.forEach(name -> more.putIfAbsent(
+                name.steadyMillis(), name.wallMillis() - (name.epoch() == latest.epoch() ? 0 : MAX_DOUBT_MILLIS)));
         return new WallTimes(more).with(latest.steadyMillis(), latest.wallMillis() - doubtMillis);
     }
 

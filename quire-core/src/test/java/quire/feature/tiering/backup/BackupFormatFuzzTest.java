@@ -87,7 +87,9 @@ public class BackupFormatFuzzTest {
                 List.of(extents),
                 pieces,
                 List.of(new Manifest.CopyObject(9, extents)),
-                List.of(entry), 3, new Removals(1, List.of(new Removals.Removal(1, 8, false, 70))));
+                List.of(entry),
+                3,
+                new Removals(1, List.of(new Removals.Removal(1, 8, false, 70))));
         var catalog = new SavedCatalog(
                 List.of(new JournalRow(
                         0, 1, 3, 0, List.of(0), List.of(new Member(0, 4, 1)), JournalRow.NOBODY, 0, JournalKind.QUIET)),
@@ -95,7 +97,8 @@ public class BackupFormatFuzzTest {
                 3,
                 4,
                 new Restoration(false, 5, List.of(new Restoration.Source(6, "old/")), true),
-                new CatalogImage.Rows(List.of(topic), List.of(), List.of(), List.of()), 3);
+                new CatalogImage.Rows(List.of(topic), List.of(), List.of(), List.of()),
+                3);
         return List.of(
                 new ByteWriter().struct(manifest, Manifest::write).toArray(),
                 new ByteWriter().struct(catalog, SavedCatalog::write).toArray(),

@@ -1,0 +1,24 @@
+# A restore vouches for messages that were deleted later
+<!-- index: Storage | backups are later than the time that they vouch for, so a restore now looks for deletions in between -->
+
+**Found by** an independent test of the bucket. It deleted a topic, stopped the cluster and restored it. The restore stated a time 16 s before the deletion, and brought the topic back with 0 of 1,200 messages. DeleteRecords did the same.
+
+**Cause.** The stated time was the earliest at which every backup was complete. But each backup shows its journal up to two periods later, with all that had been deleted by then.
+
+| option | verdict |
+|---|---|
+| Take only manifests from before the catalog's backup | Uploads lag, so even one manifest shows deletions from after its own stated time |
+| Step back to earlier backups until none shows a deletion | It silently drops other tenants' last messages. With one client that purges all the time, it never ends |
+| Undo the deletions from earlier manifests | What was deleted before its upload is in no object, so the check would be needed anyway |
+| **Find the deletions, name them, and let the operator choose** | Chosen. Only the operator knows whether one was a mistake |
+
+**Fix.** `RestorePlanner` runs before anything is changed. `RemovalSearch` compares the manifests back to the stated time, so it works on 0.2.0's backups too. A first guess judged expiry by a piece's oldest
+retained message. That hides DeleteRecords in any topic old enough to expire, so the earlier manifest's map gives the removed messages' age. New manifests also record when each topic last lost messages.
+
+**Cost.** A restore reads each journal's map and lists its objects. In a cluster where somebody deletes in every ten minutes, it needs `--accept-missing`.
+
+**What it can't see.** A topic that is first written and then deleted between two manifests, if those are 0.2.0's or the journal's leader has restarted since. DeleteRecords in a topic with `retention.bytes` is taken
+for expiry in the same cases, and if the topic is also compacted.
+
+**Test.** `RestorePlanTest`, whose seeded case mixes deletions, cleanings, moves, restarts and wrong clocks. In 250 seeds nothing was missing unnamed. One showed that `--as-of` among wrong clocks can fall on both
+sides of a compacted partition's move, which the plan names too.
