@@ -71,13 +71,21 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
             OptionalLong asOfMillis,
             boolean acceptsMissing,
             UnaryOperator<RestoreStep> meddling) {
-        Restore restore = backups(cluster).restore(new Errand(cluster, meddling), prefix, asOfMillis, acceptsMissing);
+        Restore restore = begin(cluster, asOfMillis, acceptsMissing, meddling);
         long completeMillis = restore.run();
         cluster.runUntil(cluster::hasEndedAnAudit, LIMIT);
         cluster.runFor(ofSeconds(1));
         cluster.healAndSettle();
         return new Restored(
                 cluster, completeMillis, requireNonNull(restore.plan()).missing());
+    }
+
+    Restore begin(
+            SimulatedCluster cluster,
+            OptionalLong asOfMillis,
+            boolean acceptsMissing,
+            UnaryOperator<RestoreStep> meddling) {
+        return backups(cluster).restore(new Errand(cluster, meddling), prefix, asOfMillis, acceptsMissing);
     }
 
     /** As {@code quire tier take-over}. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.AdminResult;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
 import quire.spi.BucketSettings;
@@ -282,6 +283,27 @@ class RestorePlanTest {
 
         assertThat(old.wallMillis() - restored.completeMillis()).isBetween(0L, 2 * PERIOD_MILLIS + 500);
         assertComplete(restored);
+    }
+
+    @Test
+    void aCatalogWithManyRowsAndOneOfTheLargestIsRestored() {
+        SimulatedCluster old = start(1);
+        List<AdminCommand> creations = IntStream.range(0, 3000)
+                .<AdminCommand>mapToObj(
+                        i -> new AdminCommand.CreateTopic("shop.orders" + i, i == 1000 ? 200_000 : 1, Map.of(), i + 1))
+                .toList();
+        assertThat(old.await(old.node(0).broker().administer(creations, 30_000)))
+                .allMatch(AdminResult::isOk);
+        old.runFor(ofMillis(2 * PERIOD_MILLIS));
+        Remains remains = Remains.of(old);
+        SimulatedCluster fresh = remains.successor(-1);
+
+        remains.begin(fresh, OptionalLong.empty(), false, UnaryOperator.identity())
+                .run();
+
+        assertThat(fresh.consensus.committed().catalog().topics())
+                .hasSize(3000)
+                .anyMatch(topic -> topic.partitionCount() == 200_000);
     }
 
     @Test

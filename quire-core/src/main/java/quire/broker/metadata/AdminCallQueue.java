@@ -10,6 +10,7 @@ import quire.model.RequestCancellation;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
+import quire.model.metadata.RestoreStep;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
 
@@ -125,7 +126,9 @@ final class AdminCallQueue {
             for (AdminCommand command : call.commands.subList(call.results.size(), call.commands.size())) {
                 int before = sizer.size();
                 AdminCommand.write(command, sizer);
-                if (sizer.size() - before > COMMAND_BYTES || sizer.size() > REQUEST_BYTES) {
+                // A restored row may have grown over many commands, and can't be split.
+                boolean mayBeOfAnySize = command instanceof RestoreStep && commands.isEmpty();
+                if (!mayBeOfAnySize && (sizer.size() - before > COMMAND_BYTES || sizer.size() > REQUEST_BYTES)) {
                     break filling;
                 }
                 commands.add(command);
