@@ -46,6 +46,7 @@ public final class DiskRecovery {
     private final Checkpoint checkpoint;
     private final LogReplay replay;
     private final List<ReplicaReplay> replicas;
+    private final AbandonedLog abandoned;
     private final OrphanFiles orphans;
     private final UnreadableFiles unreadable;
     private boolean disownedRecords;
@@ -83,6 +84,7 @@ public final class DiskRecovery {
                 losses.add("uncommitted entries from before the last checkpoint are damaged");
             }
             replayLog();
+            abandoned = new AbandonedLog(disk, listing, files, replay, checkpoint.logAddress());
             orphans = new OrphanFiles(disk, listing, namesInUse(), !losses.isEmpty());
             replicas = replay.finish();
         }
@@ -274,6 +276,16 @@ public final class DiskRecovery {
         return checkpoint.identity().isInOlderFormat();
     }
 
+    /** The segments of an {@link AbandonedLog} that was taken back. */
+    public List<DataFile> regained() {
+        return abandoned.regained();
+    }
+
+    /** Returns whether it has renamed a segment that an {@link AbandonedLog} needs. This recovery is then out of date. */
+    public boolean bringBackSetAside() throws IOException {
+        return abandoned.bringBackSetAside();
+    }
+
     public DataFiles files() {
         return files;
     }
@@ -317,7 +329,7 @@ public final class DiskRecovery {
 
     /** Whether it has concluded anything that replaying the same log again, and what follows it, wouldn't. */
     public boolean needsCheckpoint() {
-        return newest == null || !losses.isEmpty() || disownedRecords || isUpgrade();
+        return newest == null || !losses.isEmpty() || disownedRecords || isUpgrade() || !regained().isEmpty();
     }
 
     /**
@@ -334,7 +346,7 @@ public final class DiskRecovery {
 
     /** The checkpoint that was read, if nothing was lost or converted, so that the next need say only what changed. */
     CheckpointFiles.@Nullable Newest soundCheckpoints() {
-        return losses.isEmpty() && !isUpgrade() ? newest : null;
+        return losses.isEmpty() && !isUpgrade() && regained().isEmpty() ? newest : null;
     }
 
     /**
@@ -360,7 +372,9 @@ public final class DiskRecovery {
     /** Where a segment ends that the checkpoint doesn't name as complete, replay has just decided. Its table may differ. */
     public void forgetDoubtfulTables() {
         DataFile last = files.holding(checkpoint.logAddress() - 1);
-        for (DataFile segment : files.segmentsFrom(last == null ? checkpoint.logAddress() : last.address())) {
+        List<DataFile> replayed = new ArrayList<>(regained());
+        replayed.addAll(files.segmentsFrom(last == null ? checkpoint.logAddress() : last.address()));
+        for (DataFile segment : replayed) {
             if (listing.remove(TablesOfContents.nameFor(segment)) != null) {
                 doubtfulTables.add(TablesOfContents.nameFor(segment));
             }

@@ -1,5 +1,7 @@
 package quire.storage.checkpoint;
 
+import quire.storage.replica.ReplicaContents;
+import quire.model.entry.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +136,26 @@ final class LogReplay {
         }
         if (++records % MAX_WAITING_RECORDS == 0) {
             applyWaiting();
+        }
+    }
+
+    /** Whether the record holds the entry that would follow all that its replica has so far. */
+    boolean isNextEntry(LogRecord record) {
+        boolean holdsEntry = record.kind() == LogRecord.Kind.BATCH || record.kind() == LogRecord.Kind.CONTROL;
+        if (!holdsEntry || !(byKey.get(record.replica()) instanceof ReplicaReplay replica)) {
+            return false;
+        }
+        applyWaiting();
+        Entry entry = older.entryIn(record.withoutMessages());
+        JournalTail tail = replica.tail();
+        return entry.position() == tail.end() && entry.epoch() >= tail.epochBefore(tail.end());
+    }
+
+    /** The replica's entries between these addresses are no part of its log. */
+    void disown(int key, long fromAddress, long toAddress) {
+        loading.finish();
+        if (byKey.get(key) instanceof ReplicaReplay replica) {
+            replica.tail().contents().addTruncation(new ReplicaContents.Truncation(fromAddress, toAddress));
         }
     }
 

@@ -1,5 +1,6 @@
 package quire.storage.log;
 
+import quire.model.entry.BatchBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -49,7 +50,7 @@ public final class LogRecordScanner {
     public @Nullable LogRecord next() throws IOException {
         for (long from = address; address < giveUpAddress && load(LogRecord.HEADER_BYTES); address += bytesToSkip()) {
             int length = LogRecord.claimedLength(window, index());
-            if (length > 0 && isPlausible(length) && (address == from || mayFollowGap(length)) && load(length)) {
+            if (length > 0 && (address == from || (isPlausible(length) && mayFollowGap(length))) && load(length)) {
                 LogRecord record = LogRecord.verified(file, address, window.slice(index(), length));
                 if (record != null) {
                     address += length;
@@ -73,7 +74,7 @@ public final class LogRecordScanner {
 
     /** Spares the checksumming of megabytes at every byte of a damaged stretch: only a state can be huge. */
     private boolean isPlausible(int length) {
-        return length <= 4 * WINDOW_BYTES
+        return length <= LogRecord.BATCH_HEADER_BYTES + BatchBytes.MAX_BYTES
                 || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.INSTALL.code()
                 || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.CONTROL.code();
     }

@@ -75,9 +75,12 @@ final class StoreAssembler {
     static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
             throws IOException {
         long startNanos = System.nanoTime();
-        DiskRecovery recovery = new DiskRecovery(
+        DiskRecovery recovery;
+        do {
+            recovery = new DiskRecovery(
                 disk, config.nodeId(), List.of(threads.flusher(), threads.background()), new ReleasedFormats());
-        recovery.identity().requireNode(config.nodeId(), disk);
+            recovery.identity().requireNode(config.nodeId(), disk);
+        } while (recovery.bringBackSetAside());
         recovery.forgetDoubtfulTables();
         return new StoreAssembler(disk, config, threads, recovery).assemble(random, startNanos);
     }
@@ -178,6 +181,9 @@ final class StoreAssembler {
         if (recovery.needsCheckpoint()) {
             checkpointer.checkpointNow();
             recovery.setAside();
+        }
+        for (DataFile segment : recovery.regained()) {
+            LOG.info("Took back the sound records in {} that release 0.2.0 had called damaged", segment);
         }
         if (recovery.isUpgrade()) {
             LOG.info(

@@ -70,6 +70,7 @@ public final class Reclaimer {
     private @Nullable SegmentRewrite rewrite;
 
     private long nextSegmentAddress;
+    private long allUpToDateAtDeaths = Long.MIN_VALUE;
 
     /** In the settled files, as of their last surveys. Headers count as dead. */
     private long locatedDeadBytes;
@@ -236,10 +237,25 @@ public final class Reclaimer {
     }
 
     private @Nullable FileUsage nextToSurvey(StoreSnapshot snapshot) {
+        passOverUpToDate(snapshot);
         if (!surveyOrder.isEmpty() && surveyOrder.getFirst().isWorthSurveying(snapshot)) {
             return surveyOrder.getFirst();
         }
         return unsurveyed.isEmpty() ? null : unsurveyed.getFirst();
+    }
+
+    /** A file that has skipped its turn waits behind those that had theirs. If all are up to date, it goes round only once. */
+    private void passOverUpToDate(StoreSnapshot snapshot) {
+        if (allUpToDateAtDeaths == snapshot.deaths()) {
+            return;
+        }
+        for (int left = surveyOrder.size(); left > 0; left--) {
+            if (!surveyOrder.getFirst().isUpToDate(snapshot)) {
+                return;
+            }
+            surveyOrder.addLast(surveyOrder.getFirst());
+        }
+        allUpToDateAtDeaths = snapshot.deaths();
     }
 
     private void survey(FileUsage usage, StoreSnapshot snapshot) throws IOException {

@@ -216,6 +216,25 @@ class ReleasedStoresTest {
         assertThat(refused).isPositive();
     }
 
+    /** Of its 13 messages, the third has 5 MiB. That release restarted just after the last, and kept only two. */
+    @Test
+    void theMessagesThatAReleaseGaveUpAtALargeBatchComeBackThoughThePowerFailsAtAnyStep() throws IOException {
+        SimulatedDisk old = load("0.2.0-large-batch-given-up", 1);
+        var random = new SplittableRandom(1);
+        int steps = 0;
+        for (SimulatedDisk disk = old.copy(); dies(disk, 1, steps++); disk = old.copy()) {
+            Store store = open(disk.afterPowerCut(random), 1).store;
+            List<Replica> replicas = store.journals().stream().map(store::replica).toList();
+            replicas.forEach(replica -> replica.commit(replica.end()));
+
+            assertThat(replicas.stream().flatMap(replica -> replica.state().partitions().stream()))
+                    .extracting(Partition::nextOffset)
+                    .containsExactlyInAnyOrder(7L, 6L);
+            assertThat(everythingIn(store)).anyMatch(line -> line.startsWith("piece "));
+        }
+        assertThat(steps).isGreaterThan(10);
+    }
+
     @Test
     void aFormatThatNoReleaseWroteIsRefused() {
         for (int version : new int[] {5, 7, 10}) {

@@ -54,6 +54,32 @@ class SpaceTest {
     }
 
     @Test
+    void sortedFilesThatHaveLongSkippedTheirSurveysAreFreedByASingleTrim() throws IOException {
+        for (int i = 0; i < 2000; i++) {
+            journal.produce(i % 5 == 0 ? 1 : 0, 440);
+            workload.running().drain();
+        }
+        journal.expire(0, 0);
+        workload.settle();
+        assertThat(workload.files(".sorted")).isNotEmpty();
+        for (int round = 0; round < 10; round++) {
+            for (int i = 0; i < 100; i++) {
+                journal.produce(round == 0 ? 2 : 0, 440);
+                workload.running().drain();
+            }
+            journal.expire(0, 0);
+            workload.settle();
+        }
+
+        journal.expire(1, 0);
+        workload.settle();
+        workload.settle();
+
+        assertThat(workload.disk().usedBytes()).isLessThan(workload.retainedBytes() + 3 * CONFIG.segmentBytes());
+        workload.checkEverything();
+    }
+
+    @Test
     void aDroppedReplicaFreesItsDataAndItsIndex() {
         fill(1000);
         workload.settle();
