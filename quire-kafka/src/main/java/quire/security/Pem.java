@@ -48,6 +48,8 @@ public final class Pem {
         context.getServerSessionContext().setSessionCacheSize(Engines.CACHED_SESSIONS);
         // So that a node which dials sees the other's certificate again, and notices when it has expired.
         context.getClientSessionContext().setSessionTimeout(1);
+        // The JDK drops expired sessions only when the cache is full.
+        context.getClientSessionContext().setSessionCacheSize(1);
         return context;
     }
 

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -417,6 +419,20 @@ class QuotaTest {
 
         assertThat(List.of(allowance.waitMillis(ApiKeys.FETCH), allowance.waitMillis(ApiKeys.PRODUCE)))
                 .allMatch(millis -> millis > ALMOST_LONGEST_DEBT && millis <= LONGEST_DEBT);
+    }
+
+    @Test
+    void aLargeRequestIsAnsweredWithoutWaitingForTheDebtOfItsOwnWork() {
+        node.setQuotas("acme", Map.of(Quota.REQUESTS, 200L));
+        var request = new CreateTopicsRequestData();
+        for (int i = 0; i < 20_000; i++) {
+            request.topics().add(new CreateTopicsRequestData.CreatableTopic().setName("acme.!" + i));
+        }
+
+        var reply = acme.call(request, CreateTopicsResponseData.class);
+
+        assertThat(reply.topics().size()).isEqualTo(20_000);
+        assertThat(reply.throttleTimeMs()).isPositive();
     }
 
     private static void limit(TestServer open, String tenant, Map<Quota, Long> quotas) {

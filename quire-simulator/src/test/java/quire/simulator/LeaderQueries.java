@@ -197,8 +197,9 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                 return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
             }
             boolean isStale = confirmed && (start < startBefore || next < nextBefore) && !partition.isDeleted();
-            boolean isAhead =
-                    start > history().startOffset() || next > history().nextOffset();
+            // A sealed piece drops what its successor has cleaned, and no client is told its start.
+            boolean isAhead = (led.serves(route) && start > history().startOffset())
+                    || next > history().nextOffset();
             if (isStale || isAhead) {
                 throw world().violation(
                                 "%s gave a stale or uncommitted answer: %s has %d..%d, not %d..%d",

@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.security.ClientLogin;
 import quire.system.upgrade.ClusterContents;
+import quire.system.upgrade.FeatureSamples;
 import quire.system.upgrade.SaveReleaseCommand;
 import quire.system.upgrade.SavedCluster;
 import quire.system.upgrade.SentBatch;
@@ -40,7 +42,15 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"00668c1-stopped", "00668c1-killed", "27be2b82-stopped", "27be2b82-killed"})
+    @ValueSource(
+            strings = {
+                "00668c1-stopped",
+                "00668c1-killed",
+                "27be2b82-stopped",
+                "27be2b82-killed",
+                "0.2.0-stopped",
+                "0.2.0-killed"
+            })
     void allThatAnEarlierReleaseStoredIsWhole(String name) throws Exception {
         new SavedCluster(name).unpackInto(saved);
         try (var cluster = TestCluster.ofNodes(3).in(saved).start()) {
@@ -52,10 +62,14 @@ class UpgradeTest {
             assertRetriesAreRecognised(cluster);
             assertQuotasAreKept(cluster);
             assertAProducerGoesOnAcrossAnotherMove(cluster);
+            if (name.startsWith("0.2.0")) {
+                assertFeaturesAreKept(cluster);
+            } else {
+                assertThat(cluster.nodes())
+                        .allSatisfy(node -> assertThat(node.log()).contains("from storage format"));
+            }
             assertThat(cluster.nodes())
-                    .allSatisfy(node -> assertThat(node.log())
-                            .contains("from storage format")
-                            .doesNotContain("Data was lost", " ERROR "));
+                    .allSatisfy(node -> assertThat(node.log()).doesNotContain("Data was lost", " ERROR "));
 
             cluster.killAll();
             Files.createDirectories(secure);
@@ -116,6 +130,16 @@ class UpgradeTest {
         assertThat(offsets).hasSizeGreaterThan(12);
         offsets.forEach((batch, offset) ->
                 assertThat(batch.send(cluster)).as("%s", batch).isEqualTo(offset));
+    }
+
+    private static void assertFeaturesAreKept(TestCluster cluster) throws ExecutionException, InterruptedException {
+        var samples = new FeatureSamples(cluster);
+        assertThat(samples.committedIn(FeatureSamples.PAYMENTS)).containsExactly("committed");
+        assertThat(samples.committedIn(FeatureSamples.PRICES)).containsExactly("current");
+        assertThat(samples.work(1)).containsExactly("hard 2");
+        assertThat(cluster.admin().listTransactions().all().get())
+                .extracting(TransactionListing::transactionalId)
+                .containsExactly(FeatureSamples.TRANSACTIONAL_ID);
     }
 
     private static void assertQuotasAreKept(TestCluster cluster) throws IOException {

@@ -1,6 +1,7 @@
 package quire.storage.logstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.SplittableRandom;
@@ -47,6 +48,20 @@ class InterruptedTransferTest {
         workload.settle();
         workload.crashAndCheck();
         return kept;
+    }
+
+    @Test
+    void aSearchByTimeFailsIfTheSourceHadEvictedThePartitionsFirstBatch() {
+        long partitionId = 1000;
+        History ahead = committed();
+        var random = new SplittableRandom(1);
+        for (int i = 0; i < 2; i++) {
+            ahead.add(ahead.state().epoch(), ahead.state().timeMillis() + 1, ahead.batch(partitionId, 10, random));
+        }
+        journal.replica().storeCopies(ahead.retained(partitionId).subList(1, 2));
+        journal.install(ahead);
+
+        assertThatIOException().isThrownBy(() -> journal.replica().firstBatchWithTimestamp(partitionId, 0, 0));
     }
 
     @ParameterizedTest

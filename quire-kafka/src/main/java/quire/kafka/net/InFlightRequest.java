@@ -38,8 +38,8 @@ public final class InFlightRequest {
     private final RequestMemory.Reservation memory;
     private final Share share;
     private final RequestCancellation presence;
-    /** What its own charge left its tenant owing. */
-    private final int admittedDebtMillis;
+    /** What its own latest charge left its tenant owing. */
+    private volatile int admittedDebtMillis;
 
     private boolean finished;
     private boolean waitsForOtherClients;
@@ -175,6 +175,7 @@ public final class InFlightRequest {
                             long began = THREADS.getCurrentThreadCpuTime();
                             task.run();
                             allowance().chargeTime(THREADS.getCurrentThreadCpuTime() - began);
+                            admittedDebtMillis = allowance().workDebtMillis(header.apiKey());
                         },
                         () -> !isAbandoned() && (replies().isExhausted() || isInDebtToOthers()));
     }

@@ -15,15 +15,23 @@ final class ClientHelloReader extends ByteToMessageDecoder {
     /** One with a post-quantum key and a session ticket takes 2 to 6 KiB. */
     private static final int MAX_HELLO_BYTES = 16 << 10;
 
+    /** Most clients' are smaller. */
+    private static final int SMALL_HELLO_BYTES = 4 << 10;
     /** Both reads and records. */
     private static final int MAX_PIECES = 64;
 
-    private final Runnable onHello;
+    interface Listener {
+        /** @param isSmall if so, the connection holds little memory however long it waits */
+        void heard(boolean isSmall);
+    }
+
+    private final Listener onHello;
     private int reads;
     private boolean hasHello;
+    private boolean isSmall;
 
     /** @param onHello sees to it that this is removed, which passes on all the bytes, the hello's included */
-    ClientHelloReader(Runnable onHello) {
+    ClientHelloReader(Listener onHello) {
         this.onHello = onHello;
     }
 
@@ -33,8 +41,9 @@ final class ClientHelloReader extends ByteToMessageDecoder {
             in.clear();
         } else if (!hasHello && isWhole(in.slice())) {
             hasHello = true;
-            onHello.run();
-        } else if (++reads > MAX_PIECES || in.readableBytes() > 2 * MAX_HELLO_BYTES) {
+            isSmall = in.readableBytes() <= SMALL_HELLO_BYTES;
+            onHello.heard(isSmall);
+        } else if (++reads > MAX_PIECES || in.readableBytes() > 2 * (isSmall ? SMALL_HELLO_BYTES : MAX_HELLO_BYTES)) {
             throw new SSLException("a hello in too many pieces, or too much after it");
         }
     }

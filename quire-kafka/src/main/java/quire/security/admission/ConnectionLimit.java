@@ -14,11 +14,27 @@ final class ConnectionLimit {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
 
     private final long most;
+    private final int mostLent;
+    private final AtomicLong lent = new AtomicLong();
     private final AtomicLong open = new AtomicLong();
     private final AtomicBoolean hasWarned = new AtomicBoolean();
 
-    ConnectionLimit(long most) {
+    ConnectionLimit(long most, int mostLent) {
         this.most = most;
+        this.mostLent = mostLent;
+    }
+
+    /** Strangers that wait for the port may borrow half of the room that recognised connections leave. */
+    boolean tryLend() {
+        if (lent.incrementAndGet() <= Math.min(mostLent, (most - open.get()) / 2)) {
+            return true;
+        }
+        takeBack();
+        return false;
+    }
+
+    void takeBack() {
+        lent.decrementAndGet();
     }
 
     /** Counts the connection until it closes. */
@@ -28,7 +44,7 @@ final class ConnectionLimit {
     }
 
     boolean hasRoom() {
-        long count = open.get();
+        long count = open.get() + lent.get();
         if (count <= most / 2) {
             hasWarned.set(false);
         } else if (count >= most && !hasWarned.getAndSet(true)) {

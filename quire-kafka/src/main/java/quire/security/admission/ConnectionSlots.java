@@ -65,6 +65,11 @@ final class ConnectionSlots<T> {
         return displaced;
     }
 
+    /** Whether a newcomer might get a place that it can lose. */
+    synchronized boolean isCrowded() {
+        return kept.size() + displaceable.size() >= half;
+    }
+
     /** Does nothing if it has no place here. */
     synchronized void leave(T holder) {
         kept.remove(holder);

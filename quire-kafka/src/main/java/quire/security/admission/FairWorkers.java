@@ -18,9 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class FairWorkers implements AutoCloseable {
     private record Line(Origin.Reputation reputation, boolean underWay) {}
 
+    /** The latest address goes first here, so that a crowd holds up only the callers that came in its midst. */
+    private static final Line NEWCOMERS = new Line(Origin.Reputation.UNKNOWN, false);
+
+    /** Most of a crowd comes back as these, which would double the wait of the callers in its midst. */
+    private static final Line RETURNING_FAILURES = new Line(Origin.Reputation.HAS_ONLY_FAILED, false);
+    /** They take one of so many of their turns while newcomers wait. */
+    private static final int TURNS_PER_FAILURE = 8;
+
     private final SequencedMap<Line, SequencedMap<Origin, SequencedSet<Runnable>>> lines = new LinkedHashMap<>();
     private final String name;
     private int unstartedThreads;
+    private long failuresTurns;
     private boolean closed;
 
     FairWorkers(String name, int threads) {
@@ -48,9 +57,12 @@ final class FairWorkers implements AutoCloseable {
     }
 
     private synchronized void add(Line line, Origin origin, Runnable task) {
-        lines.computeIfAbsent(line, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(origin, _ -> new LinkedHashSet<>())
-                .add(task);
+        var origins = lines.computeIfAbsent(line, _ -> new LinkedHashMap<>());
+        var tasks = origins.computeIfAbsent(origin, _ -> new LinkedHashSet<>());
+        if (tasks.isEmpty() && line.equals(NEWCOMERS)) {
+            origins.putFirst(origin, tasks);
+        }
+        tasks.add(task);
         if (unstartedThreads > 0) {
             Thread.ofPlatform().name(name + "-" + --unstartedThreads).daemon().start(this::work);
         }
@@ -80,6 +92,11 @@ final class FairWorkers implements AutoCloseable {
         }
         if (closed) {
             return null;
+        }
+        if (lines.firstEntry().getKey().equals(RETURNING_FAILURES)
+                && lines.containsKey(NEWCOMERS)
+                && ++failuresTurns % TURNS_PER_FAILURE != 0) {
+            lines.putLast(RETURNING_FAILURES, lines.firstEntry().getValue());
         }
         var line = lines.pollFirstEntry();
         var origin = line.getValue().pollFirstEntry();

@@ -71,14 +71,25 @@ public final class GuardedPort implements AutoCloseable {
     public GuardedPort(
             PortKind kind, InetSocketAddress address, @Nullable Tls tls, EventLoopGroup serving, Service service)
             throws IOException {
+        this(kind, kind.places(), address, tls, serving, service);
+    }
+
+    GuardedPort(
+            PortKind kind,
+            int places,
+            InetSocketAddress address,
+            @Nullable Tls tls,
+            EventLoopGroup serving,
+            Service service)
+            throws IOException {
         this.kind = kind;
         this.tls = tls;
         this.serving = serving;
         this.service = service;
         String name = kind.name().toLowerCase(Locale.ROOT);
-        silent = new ConnectionSlots<>(kind.places());
-        loggingIn = new ConnectionSlots<>(kind.places());
-        limit = new ConnectionLimit(kind.mostConnections());
+        silent = new ConnectionSlots<>(places);
+        loggingIn = new ConnectionSlots<>(places);
+        limit = new ConnectionLimit(kind.mostConnections(), kind.mostWaitingHellos());
         workers = new FairWorkers("logins-" + name, kind.workerThreads());
         accepting = tls == null ? serving : newLoop("accept-" + name);
         ServerBootstrap bootstrap = new ServerBootstrap()
@@ -134,23 +145,39 @@ public final class GuardedPort implements AutoCloseable {
             stranger.moveTo(loggingIn);
             service.serve(channel);
         } else {
-            channel.pipeline().addLast(new ClientHelloReader(() -> onHello(channel, stranger, secure)));
+            channel.pipeline().addLast(new ClientHelloReader(isSmall -> onHello(channel, stranger, secure, isSmall)));
             stranger.moveTo(silent);
         }
     }
 
     /**
      * Beginning and ending TLS costs the loop several times what accepting does, and a slow loop leaves everybody in the
-     * kernel's queue. So a hello from an address that has only failed first waits for a worker, and the worker waits
-     * for the loop, which thus begins few of them between its rounds of accepting.
+     * kernel's queue. So in a crowd a hello first waits for a worker, and the worker waits for the loop, which thus
+     * begins few of them between its rounds of accepting. Nothing tells a new honest caller from the crowd until it has been
+     * answered, so it waits in a borrowed place if it can, where it isn't displaced.
      */
-    private void onHello(SocketChannel channel, UnauthenticatedConnection stranger, Tls secure) {
-        if (!stranger.hasOnlyFailed()) {
+    private void onHello(SocketChannel channel, UnauthenticatedConnection stranger, Tls secure, boolean isSmall) {
+        boolean mustWait = switch (stranger.reputation()) {
+            case HAS_LOGGED_IN -> false;
+            case UNKNOWN -> loggingIn.isCrowded();
+            case HAS_ONLY_FAILED -> true;
+        };
+        if (!mustWait) {
             shakeHands(channel, stranger, kind.newEngine(secure));
             return;
         }
-        stranger.moveTo(silent);
+        if (!isSmall || !stranger.tryBorrowPlace()) {
+            stranger.moveTo(silent);
+        }
         stranger.work(() -> {
+            if (stranger.hasAddressFailedSince()) {
+                return channel.eventLoop().submit(() -> {
+                    if (channel.isActive()) {
+                        stranger.judgeAgain();
+                        onHello(channel, stranger, secure, isSmall);
+                    }
+                });
+            }
             SSLEngine engine = kind.newEngine(secure);
             return FairWorkers.awaitNextRound(channel.eventLoop(), () -> shakeHands(channel, stranger, engine));
         });
@@ -167,6 +194,8 @@ public final class GuardedPort implements AutoCloseable {
         channel.pipeline().addLast(handler, handover);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
+                // As the newest, it now outlasts all that have said no more than hello.
+                stranger.moveTo(loggingIn);
                 handover.begin(channel, serving, service);
             }
         });

@@ -24,6 +24,9 @@ public enum PortKind {
 
     private static final int HEAP_BYTES_PER_PLACE = 512 << 10;
 
+    private static final int MOST_WAITING_HELLOS = 16_384;
+    private static final int HEAP_BYTES_PER_WAITING_HELLO = 128 << 10;
+
     @SuppressWarnings("ImmutableEnumChecker") // Method references have no state.
     private final Function<Tls, SSLEngine> engines;
 
@@ -55,6 +58,13 @@ public enum PortKind {
         long affordable = Math.min(
                 descriptors() / DESCRIPTORS_PER_PLACE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PLACE);
         return Math.clamp(affordable, LEAST_PLACES, MOST_PLACES) / (this == CLIENTS ? 1 : 4);
+    }
+
+    /** Beyond those that have places. One has no TLS state yet, and so takes a few kilobytes. */
+    int mostWaitingHellos() {
+        return this == CLIENTS
+                ? (int) Math.min(MOST_WAITING_HELLOS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WAITING_HELLO)
+                : 0;
     }
 
     int workerThreads() {

@@ -27,13 +27,14 @@ public final class UnauthenticatedConnection {
 
     private final Channel channel;
     private final RemoteEndpoint call;
-    private final Origin origin;
     private final AddressReputations reputations;
     private final FairWorkers workers;
     private final ConnectionLimit limit;
     private final Future<?> deadline;
     private @Nullable ConnectionSlots<UnauthenticatedConnection> places;
     private @Nullable CompletableFuture<?> lastWork;
+    private volatile Origin origin;
+    private boolean hasBorrowedPlace;
     private boolean recognised;
 
     UnauthenticatedConnection(
@@ -89,8 +90,29 @@ public final class UnauthenticatedConnection {
         return result;
     }
 
-    boolean hasOnlyFailed() {
-        return origin.reputation() == Origin.Reputation.HAS_ONLY_FAILED;
+    Origin.Reputation reputation() {
+        return origin.reputation();
+    }
+
+    /** Whether its address was new when it came, and has only failed since. Any thread may ask. */
+    boolean hasAddressFailedSince() {
+        return reputation() == Origin.Reputation.UNKNOWN
+                && reputations.of(call.from().getAddress()).reputation() == Origin.Reputation.HAS_ONLY_FAILED;
+    }
+
+    /** Makes it a beginner again, with the reputation that its address has now. */
+    void judgeAgain() {
+        origin = reputations.of(call.from().getAddress());
+        lastWork = null;
+    }
+
+    /** Swaps its place for one that nobody can take from it, if the port has any to lend. */
+    boolean tryBorrowPlace() {
+        if (!hasBorrowedPlace && limit.tryLend()) {
+            leave();
+            hasBorrowedPlace = true;
+        }
+        return hasBorrowedPlace;
     }
 
     boolean isRecognised() {
@@ -98,6 +120,9 @@ public final class UnauthenticatedConnection {
     }
 
     void moveTo(ConnectionSlots<UnauthenticatedConnection> next) {
+        if (!channel.isOpen()) {
+            return;
+        }
         leave();
         places = next;
         UnauthenticatedConnection displaced = next.enter(this, origin);
@@ -113,6 +138,10 @@ public final class UnauthenticatedConnection {
     }
 
     private void leave() {
+        if (hasBorrowedPlace) {
+            hasBorrowedPlace = false;
+            limit.takeBack();
+        }
         if (places != null) {
             places.leave(this);
             places = null;

@@ -47,9 +47,41 @@ class FairWorkersTest {
     }
 
     @Test
+    void aNewAddressDoesNotWaitForACrowdOfNewAddressesThatCameBeforeIt() {
+        var go = new CompletableFuture<Boolean>();
+        all.add(workers.submit(new Origin(UNKNOWN, 0), true, go::join));
+        for (int i = 0; i < 500; i++) {
+            submit("crowd", new Origin(UNKNOWN, 1000 + i), false);
+        }
+        submit("newcomer", new Origin(UNKNOWN, 1), false);
+
+        go.complete(true);
+        all.forEach(CompletableFuture::join);
+        workers.close();
+
+        assertThat(done).startsWith("newcomer");
+    }
+
+    @Test
+    void addressesThatHaveOnlyFailedGetFewTurnsButSomeWhileNewOnesWait() {
+        var go = new CompletableFuture<Boolean>();
+        all.add(workers.submit(new Origin(UNKNOWN, 0), true, go::join));
+        for (int i = 0; i < 100; i++) {
+            submit("failure", new Origin(HAS_ONLY_FAILED, 1000 + i), false);
+            submit("newcomer", new Origin(UNKNOWN, 2000 + i), false);
+        }
+
+        go.complete(true);
+        all.forEach(CompletableFuture::join);
+        workers.close();
+
+        assertThat(done.subList(0, 90)).filteredOn("failure"::equals).hasSize(10);
+    }
+
+    @Test
     void neitherManyTasksNorManyAddressesMakeOthersWaitLongAndCancelledWorkIsNotDone() {
         var go = new CompletableFuture<Boolean>();
-        all.add(workers.submit(new Origin(UNKNOWN, 0), false, go::join));
+        all.add(workers.submit(new Origin(Origin.Reputation.HAS_LOGGED_IN, 0), false, go::join));
         for (int i = 0; i < 500; i++) {
             submit("many addresses", new Origin(HAS_ONLY_FAILED, 1000 + i), false);
             submit("crowd", new Origin(UNKNOWN, 1), false);

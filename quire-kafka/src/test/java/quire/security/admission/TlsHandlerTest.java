@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,6 +15,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -22,9 +24,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +43,7 @@ import quire.security.Verifier;
 
 class TlsHandlerTest {
     private static final String HOST = "127.0.0.1";
+    private static final int FEW_PLACES = 32;
 
     @TempDir
     static Path folder;
@@ -142,6 +147,58 @@ class TlsHandlerTest {
         } finally {
             serving.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    @Test
+    void inACrowdOfNewAddressesThatIsLargerThanThePlacesEveryHelloIsAnswered() throws Exception {
+        byte[] hello = ByteBufUtil.getBytes(hello());
+        var go = new Semaphore(0);
+        var busyWorkers = new Semaphore(0);
+        var accepted = new Semaphore(0);
+        var keepsWorkersBusy = new GuardedPort.Service() {
+            @Override
+            public boolean isOpen() {
+                accepted.release();
+                return true;
+            }
+
+            @Override
+            public void serve(SocketChannel channel) {
+                for (int i = 0; i < PortKind.CLIENTS.workerThreads(); i++) {
+                    UnauthenticatedConnection.on(channel).work(() -> {
+                        busyWorkers.release();
+                        go.acquireUninterruptibly();
+                        return channel;
+                    });
+                }
+            }
+        };
+        EventLoopGroup serving = GuardedPort.newLoop("serving");
+        List<Socket> crowd = new ArrayList<>();
+        try (Tls tls = Tls.watch(folder, HOST, TlsLibrary.BORINGSSL);
+                var port = new GuardedPort(
+                        PortKind.CLIENTS, FEW_PLACES, new InetSocketAddress(HOST, 0), tls, serving, keepsWorkersBusy);
+                var first = (SSLSocket) tls.nodeSockets().createSocket(HOST, port.number())) {
+            first.startHandshake();
+            busyWorkers.acquire(PortKind.CLIENTS.workerThreads());
+            for (int i = 1; i <= 4 * FEW_PLACES; i++) {
+                accepted.acquire();
+                crowd.add(new Socket(HOST, port.number(), InetAddress.getByName("127.1.0." + i), 0));
+                crowd.getLast().getOutputStream().write(hello);
+            }
+            // With several, one could stall in the middle of a handshake until the others had displaced it.
+            go.release();
+
+            for (Socket caller : crowd) {
+                assertThat(caller.getInputStream().read()).isEqualTo(hello[0]);
+            }
+        } finally {
+            go.release(PortKind.CLIENTS.workerThreads());
+            for (Socket caller : crowd) {
+                caller.close();
+            }
+            serving.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
     }
 

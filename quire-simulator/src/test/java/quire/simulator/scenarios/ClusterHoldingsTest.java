@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.quotas.GroupHoldings;
 import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
@@ -77,6 +78,16 @@ class ClusterHoldingsTest {
         cluster.runFor(ofSeconds(5));
 
         assertThat(knownAtFirst()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Holdings are announced by node, and not by shard", withExceptions = AssertionError.class)
+    void aDeadNodesGroupsCountForAsLongAsOthersNeedToLoadThem() {
+        fillLast();
+        last.kill();
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(knownAtFirst()).isEqualTo(1000);
     }
 
     @Test

@@ -80,6 +80,7 @@ public final class SaveReleaseCommand {
                 .checked();
         writeEverywhere();
         crowdOutProducers();
+        new FeatureSamples(cluster).write();
         if (!kills) {
             eraseATopic();
         }
@@ -99,7 +100,8 @@ public final class SaveReleaseCommand {
     /** Each login's password is its name and "-password". */
     private void createTenants() {
         for (String tenant : List.of("acme", "dormant", "gone")) {
-            cluster.quireWithInput(tenant + "-password\n", "tenant", "create", tenant, "--password-stdin")
+            cluster.quireWithInput(
+                            tenant + "-password\n", "tenant", "create", tenant, "--full-names", "--password-stdin")
                     .checked();
         }
         for (String login : List.of("acme.second", "acme.revoked")) {
@@ -198,10 +200,11 @@ public final class SaveReleaseCommand {
         Await.until(topic + " has moved", LIMIT, () -> moves.move(topic, List.of(0), to));
     }
 
-    /** The segments that held it become sorted files. */
+    /** It is so large a part of its segments that they are rewritten as sorted files. */
     private void eraseATopic() throws ExecutionException, InterruptedException {
         cluster.createTopic("acme.erased", 1);
-        new SentBatch("acme.erased", 0, 1, 0).send(cluster);
+        cluster.quireWithInput(("x".repeat(999) + "\n").repeat(2000), "produce", "acme.erased")
+                .checked();
         cluster.admin().deleteTopics(List.of("acme.erased")).all().get();
         for (NodeProcess node : cluster.nodes()) {
             Await.until(node + " has a sorted file", LIMIT.multipliedBy(3), () -> {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import quire.system.Distribution;
 
 /**
- * A ZIP file of the data folders of three nodes, and of what their clients last saw. The nodes' reserves of zeros are left out.
+ * A ZIP file of the data folders of three nodes, and of what their clients last saw. The nodes' reserves are left out.
  *
  * <pre>
  * node-1/, node-2/, node-3/
@@ -50,7 +50,7 @@ public record SavedCluster(String name) {
                 String relative = from.relativize(path).toString();
                 if (Files.isDirectory(path)) {
                     Files.createDirectories(to.resolve(relative));
-                } else if (!relative.matches("node-\\d\\.log|.*/reserve-\\d+")) {
+                } else if (!relative.matches("node-\\d\\.log|.*/reserve(-\\d+)?")) {
                     Files.copy(path, to.resolve(relative));
                 }
             }

@@ -15,10 +15,12 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
@@ -109,7 +111,9 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
 
     private CompletableFuture<CreateTopicsResponseData> create(
             RequestContext context, CreateTopicsRequestData request) {
-        var response = new CreateTopicsResponseData();
+        // As large as the request's table, which the screen has judged. Numbered names can crowd one that grows.
+        var response = new CreateTopicsResponseData()
+                .setTopics(new CreatableTopicResultCollection(request.topics().size()));
         var wanted = new DuplicateNames<>(request.topics(), CreatableTopic::name);
         ControllerCommands.Plan plan = (commands, topics) -> {
             for (CreatableTopic topic : wanted.distinct()) {
@@ -199,7 +203,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
         var wanted = new DuplicateNames<>(named, each -> each.name() + " " + each.topicId());
-        var response = new DeleteTopicsResponseData();
+        var response = new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(named.size()));
         ControllerCommands.Plan plan = (commands, topics) -> {
             NamelessTopics nameless = new NamelessTopics();
             for (DeleteTopicState each : wanted.distinct()) {
