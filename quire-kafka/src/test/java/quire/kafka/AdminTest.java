@@ -185,6 +185,18 @@ class AdminTest {
     }
 
     @Test
+    void deletingASettingOfANewerKafkaDoesNotHoldUpTheOtherChanges() throws Exception {
+        create(orders(Map.of("retention.ms", "60000"))).get();
+        var changes = List.of(
+                new AlterConfigOp(new ConfigEntry("remote.copy.lag.bytes", null), AlterConfigOp.OpType.DELETE),
+                new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET));
+
+        admin.incrementalAlterConfigs(Map.of(ORDERS_SETTINGS, changes)).all().get();
+
+        assertThat(settings().get("retention.ms").value()).isEqualTo("-1");
+    }
+
+    @Test
     void settingsAreReportedAndChanged() throws Exception {
         create(orders(Map.of("retention.ms", "60000", "min.insync.replicas", "2")))
                 .get();

@@ -150,6 +150,19 @@ class ProduceTest {
     }
 
     @Test
+    void aBatchIsNotRefusedForHowFarTheOthersInItsRequestInflate() {
+        client.send(toBothPartitions(zeros(100)), Requests.PRODUCE_BY_NAME);
+
+        assertThat(client.receive(ProduceResponseData.class)
+                        .responses()
+                        .iterator()
+                        .next()
+                        .partitionResponses())
+                .extracting(answer -> Errors.forCode(answer.errorCode()))
+                .containsExactly(Errors.NONE, Errors.NONE);
+    }
+
+    @Test
     void aTopicIsUnknownOnlyOnceTheControllerHasSaidSo() {
         assertThat(write(client, "shop.missing", 0, batch("a"))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
         assertThat(write(client, ORDERS, 2, batch("a"))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
@@ -361,6 +374,19 @@ class ProduceTest {
 
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);
         assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
+    }
+
+    @Test
+    void aClientWithSaramasTimeoutIsTakenForKafkajsOnlyIfItHasGreetedLikeIt() {
+        client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(10_000), 7);
+        Requests.outcome(client);
+        assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
+
+        client.send(new ApiVersionsRequestData(), 2);
+        client.receive(ApiVersionsResponseData.class);
+        client.send(produce(ORDERS, 0, ofKafkajs(1)).setTimeoutMs(10_000), 7);
+        Requests.outcome(client);
+        assertThat(node.broker.lastRetry.style().reusesSequences()).isTrue();
     }
 
     private static MemoryRecords ofKafkajs(int sequence) {

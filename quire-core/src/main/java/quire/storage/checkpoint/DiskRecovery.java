@@ -329,7 +329,11 @@ public final class DiskRecovery {
 
     /** Whether it has concluded anything that replaying the same log again, and what follows it, wouldn't. */
     public boolean needsCheckpoint() {
-        return newest == null || !losses.isEmpty() || disownedRecords || isUpgrade() || !regained().isEmpty();
+        return newest == null
+                || !losses.isEmpty()
+                || disownedRecords
+                || isUpgrade()
+                || !regained().isEmpty();
     }
 
     /**

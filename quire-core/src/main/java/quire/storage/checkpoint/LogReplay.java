@@ -1,7 +1,5 @@
 package quire.storage.checkpoint;
 
-import quire.storage.replica.ReplicaContents;
-import quire.model.entry.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,12 +9,14 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.model.entry.Entry;
 import quire.storage.disk.Disk;
 import quire.storage.log.DataFile;
 import quire.storage.log.DataFiles;
 import quire.storage.log.LogRecord;
 import quire.storage.log.StoreIdentity;
 import quire.storage.replica.JournalTail;
+import quire.storage.replica.ReplicaContents;
 
 /**
  * Brings a checkpoint's replicas up to date by applying the records that follow it. Changes nothing on disk.

@@ -1,11 +1,11 @@
 package quire.storage.log;
 
-import quire.model.entry.BatchBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import quire.model.entry.BatchBytes;
 import quire.storage.disk.Disk;
 
 /** Reads a data file's valid records in order, stepping over whatever lies between them. */

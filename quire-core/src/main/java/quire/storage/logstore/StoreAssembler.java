@@ -78,7 +78,7 @@ final class StoreAssembler {
         DiskRecovery recovery;
         do {
             recovery = new DiskRecovery(
-                disk, config.nodeId(), List.of(threads.flusher(), threads.background()), new ReleasedFormats());
+                    disk, config.nodeId(), List.of(threads.flusher(), threads.background()), new ReleasedFormats());
             recovery.identity().requireNode(config.nodeId(), disk);
         } while (recovery.bringBackSetAside());
         recovery.forgetDoubtfulTables();

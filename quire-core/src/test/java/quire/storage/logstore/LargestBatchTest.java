@@ -72,8 +72,7 @@ class LargestBatchTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLogThatWasGivenUpAtItComesBackToEveryReplicaThatHasStoodStill(boolean neighbourHasGoneOn)
-            throws IOException {
+    void aLogThatWasGivenUpAtItComesBackToEveryReplicaThatHasStoodStill(boolean neighbourHasGoneOn) throws IOException {
         String segment = workload.files(".log").getFirst();
         SimulatedDisk disk = workload.disk().copy();
         disk.flipBit(segment, INSIDE_THE_BATCH);

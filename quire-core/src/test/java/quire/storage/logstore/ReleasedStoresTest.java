@@ -224,7 +224,8 @@ class ReleasedStoresTest {
         int steps = 0;
         for (SimulatedDisk disk = old.copy(); dies(disk, 1, steps++); disk = old.copy()) {
             Store store = open(disk.afterPowerCut(random), 1).store;
-            List<Replica> replicas = store.journals().stream().map(store::replica).toList();
+            List<Replica> replicas =
+                    store.journals().stream().map(store::replica).toList();
             replicas.forEach(replica -> replica.commit(replica.end()));
 
             assertThat(replicas.stream().flatMap(replica -> replica.state().partitions().stream()))

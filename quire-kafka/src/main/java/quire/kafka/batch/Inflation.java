@@ -2,7 +2,7 @@ package quire.kafka.batch;
 
 import org.apache.kafka.common.errors.RecordTooLargeException;
 
-/** How many bytes may still be decompressed on behalf of one request. */
+/** How many bytes may still be decompressed for one piece of work. */
 public final class Inflation {
     public static final int MAX_BYTES = 128 << 20;
 
@@ -57,7 +57,7 @@ public final class Inflation {
         bytesLeft -= bytes;
         if (isSpent()) {
             throw new RecordTooLargeException(
-                    "A request's batches may hold at most " + (MAX_BYTES >> 20) + " MiB once decompressed.");
+                    "A batch may hold at most " + (MAX_BYTES >> 20) + " MiB once decompressed.");
         }
     }
 }

@@ -1,6 +1,8 @@
 package quire.kafka.compat;
 
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import quire.kafka.net.InFlightRequest;
 import quire.model.entry.BatchBytes;
 
@@ -13,14 +15,21 @@ public enum ClientProfile {
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
     private static final int KAFKAJS_GREETING_VERSION = 2;
+    private static final int SARAMA_TIMEOUT_MILLIS = 10_000;
+
+    /** A binding gives its own version first, as in {@code 2.14.0-rdkafka-2.14.1}. */
+    private static final Pattern LIBRDKAFKA_VERSION = Pattern.compile("(?:.*rdkafka-)?(\\d{1,3})\\.(\\d{1,3})");
+
+    private static final int FIRST_LIBRDKAFKA_SEEN_TO_LEAVE = 2_014;
     private static final long KAFKAJS_ORIGINAL_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long KAFKAJS_GAP_NANOS = Duration.ofMinutes(2).toNanos();
 
     /**
      * kafkajs doesn't name itself, so it is told by its versions, and by its batch as it was sent: Java puts -1 as the
      * leader epoch, and some others as the largest timestamp. It greets only one node, and its client id is the application's.
+     * Sarama at its default version sends the same, and never greets, so it is told by its other defaults.
      */
-    public static ClientProfile ofProducer(InFlightRequest request, BatchBytes batch) {
+    public static ClientProfile ofProducer(InFlightRequest request, int timeoutMillis, BatchBytes batch) {
         if (request.isFromLibrdkafka()) {
             return LIBRDKAFKA;
         }
@@ -32,7 +41,22 @@ public enum ClientProfile {
                 && batch.length() >= BatchBytes.HEADER_BYTES
                 && batch.leaderEpoch() == 0
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
-        return isKafkajs ? KAFKAJS : OTHER;
+        String clientId = request.header().clientId();
+        boolean isSarama = !request.hasGreeted()
+                && (clientId.equals("sarama")
+                        || (timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs")));
+        return isKafkajs && !isSarama ? KAFKAJS : OTHER;
+    }
+
+    /** Whether a consumer is known to go back to the leader when its follower dies. kafkajs and librdkafka 2.0 wait for five minutes. */
+    public static boolean leavesADeadFollower(InFlightRequest request) {
+        if (!request.isFromLibrdkafka()) {
+            return request.isFromJava();
+        }
+        Matcher version = LIBRDKAFKA_VERSION.matcher(request.softwareVersion());
+        return version.lookingAt()
+                && 1000 * Integer.parseInt(version.group(1)) + Integer.parseInt(version.group(2))
+                        >= FIRST_LIBRDKAFKA_SEEN_TO_LEAVE;
     }
 
     /** Only Java's client and librdkafka are known to keep a batch's timestamps for its retries. */

@@ -82,14 +82,19 @@ public final class ApiRoutes {
 
     private void listVersions(InFlightRequest exchange, ByteBuffer body) {
         exchange.noteGreeting();
-        // Only the first field, a name whose length takes one byte, so that nothing of a stranger's is parsed.
-        int length = exchange.version() >= FIRST_VERSION_WITH_SOFTWARE && body.hasRemaining() ? body.get() - 1 : 0;
-        if (length > 0 && length <= body.remaining()) {
-            exchange.noteSoftware(StandardCharsets.US_ASCII
-                    .decode(body.slice(body.position(), length))
-                    .toString());
+        String software = exchange.version() >= FIRST_VERSION_WITH_SOFTWARE ? shortString(body) : "";
+        if (!software.isEmpty()) {
+            exchange.noteSoftware(software, shortString(body));
         }
         exchange.reply(versions);
+    }
+
+    /** Only one whose length takes one byte, so that nothing of a stranger's is parsed. */
+    private static String shortString(ByteBuffer body) {
+        int length = body.hasRemaining() ? body.get() - 1 : 0;
+        byte[] bytes = new byte[length > 0 && length <= body.remaining() ? length : 0];
+        body.get(bytes);
+        return new String(bytes, StandardCharsets.US_ASCII);
     }
 
     private void refuse(InFlightRequest exchange, ByteBuffer body) {

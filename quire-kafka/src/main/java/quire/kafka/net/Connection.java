@@ -74,6 +74,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final ConnectionAllowance allowance;
     /** See {@code RequestContext.clientSoftware}. */
     volatile String software = "";
+
+    volatile String softwareVersion = "";
     /** The version of its last ApiVersions request, if it has sent one. */
     volatile OptionalInt greeting = OptionalInt.empty();
 

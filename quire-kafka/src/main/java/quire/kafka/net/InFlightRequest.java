@@ -142,6 +142,15 @@ public final class InFlightRequest {
         return connection.greeting.orElse(version) != version;
     }
 
+    public boolean hasGreeted() {
+        return connection.greeting.isPresent();
+    }
+
+    /** As its client gave it, or empty. */
+    public String softwareVersion() {
+        return connection.softwareVersion;
+    }
+
     public boolean isFromJava() {
         return connection.software.equals(RequestContext.JAVA_CLIENT);
     }
@@ -154,8 +163,9 @@ public final class InFlightRequest {
         connection.greeting = OptionalInt.of(version());
     }
 
-    void noteSoftware(String name) {
+    void noteSoftware(String name, String version) {
         connection.software = name;
+        connection.softwareVersion = version;
     }
 
     /** Has the reply encoded in the background. Any thread may call this. */

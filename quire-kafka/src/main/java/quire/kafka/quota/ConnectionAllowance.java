@@ -19,7 +19,7 @@ public final class ConnectionAllowance {
 
     private static final int BYTES_PER_REQUEST = 16 << 10;
     private static final int NANOS_PER_REQUEST = 50_000;
-    private static final int FREE_COMPRESSION_RATIO = 4;
+    public static final int FREE_COMPRESSION_RATIO = 4;
 
     private final Accounts accounts;
     private @Nullable Account own;

@@ -85,6 +85,19 @@ class ConfirmedDeletionTest extends OneJournalStory {
     }
 
     @Test
+    void aRepeatedDeletionDoesNotSayNoSuchTopicWhileItsJournalMayStillServe() {
+        cutOffTheJournal();
+        var first = startDeletingOrders();
+        cluster.runFor(ofSeconds(11));
+        cluster.await(first);
+
+        var repeat = startDeletingOrders();
+        cluster.runFor(ofSeconds(11));
+
+        assertThat(cluster.await(repeat)).containsExactly(AdminResult.UNHEARD);
+    }
+
+    @Test
     void aJournalWithoutALeaderHoldsUpNoOtherTopicsDeletion() {
         var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
         cutOffTheJournal();

@@ -207,8 +207,12 @@ public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
         Map<String, String> set = new HashMap<>();
         List<String> unset = new ArrayList<>();
         for (var change : resource.configs()) {
-            KafkaSetting setting = TopicSettings.named(change.name());
             byte operation = change.configOperation();
+            // MirrorMaker deletes every setting that is at its default in its source, which may be a newer Kafka.
+            if (operation == OpType.DELETE.id() && !TopicSettings.includes(change.name())) {
+                continue;
+            }
+            KafkaSetting setting = TopicSettings.named(change.name());
             if (operation == OpType.DELETE.id()) {
                 unset.add(setting.name());
             } else if (operation == OpType.SET.id()) {

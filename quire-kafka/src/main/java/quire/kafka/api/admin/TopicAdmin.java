@@ -52,6 +52,7 @@ import quire.model.metadata.Topic;
  */
 public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
+    private static final AdminCommand DELETION_OF_NOTHING = new AdminCommand.DeleteTopic(-1);
     private static final int AUTO_CREATE_TIMEOUT_MILLIS = 2000;
 
     public List<ApiSpec> specs() {
@@ -235,7 +236,27 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
             }
         };
         return ControllerCommands.afterSync(directory, context, request.timeoutMs(), false, plan)
+                .thenCompose(_ -> confirmAbsences(response, request.timeoutMs(), context))
                 .thenApply(_ -> response);
+    }
+
+    /** To one who repeats a deletion, "no such topic" means that it is done. So that waits for the leaders too. */
+    private CompletableFuture<Void> confirmAbsences(
+            DeleteTopicsResponseData response, int timeoutMillis, RequestContext context) {
+        List<DeletableTopicResult> absent = response.responses().stream()
+                .filter(result -> result.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()
+                        || result.errorCode() == Errors.UNKNOWN_TOPIC_ID.code())
+                .toList();
+        var commands = new ControllerCommands(false);
+        if (!absent.isEmpty()) {
+            commands.add(() -> DELETION_OF_NOTHING, error -> {
+                if (!error.is(Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
+                    absent.forEach(
+                            result -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+                }
+            });
+        }
+        return commands.run(directory.broker(), timeoutMillis, context);
     }
 
     private CompletableFuture<CreatePartitionsResponseData> grow(

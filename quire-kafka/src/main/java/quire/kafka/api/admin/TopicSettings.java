@@ -182,6 +182,10 @@ final class TopicSettings {
         return Objects.requireNonNull(OWN.getOrDefault(name, KAFKAS.get(name)), name);
     }
 
+    static boolean includes(String name) {
+        return RULES.containsKey(name);
+    }
+
     static KafkaSetting named(String name) {
         return ruleFor(name).setting;
     }

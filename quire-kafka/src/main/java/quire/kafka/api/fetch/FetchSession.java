@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.acl.LoginRights;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
+import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.ConnectionAllowance;
@@ -84,7 +85,7 @@ final class FetchSession implements Endpoint {
             exchange.dismissClient();
             return;
         }
-        noteRack(request.rackId());
+        noteRack(request.rackId(), exchange);
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
         usesTopicIds = hasTopicIds;
         boolean affordable =
@@ -106,12 +107,15 @@ final class FetchSession implements Endpoint {
         }
     }
 
-    private void noteRack(String rack) {
+    private void noteRack(String rack, InFlightRequest exchange) {
         if (replicas == null || !replicas.rack.equals(rack)) {
             boolean isKnown = !rack.isEmpty()
                     && directory.topology().nodes().values().stream()
                             .anyMatch(node -> node.rack().equals(rack));
-            replicas = isKnown ? new ReplicaChoice(rack, directory.broker(), System::nanoTime) : null;
+            replicas = isKnown
+                    ? new ReplicaChoice(
+                            rack, ClientProfile.leavesADeadFollower(exchange), directory.broker(), System::nanoTime)
+                    : null;
         }
     }
 

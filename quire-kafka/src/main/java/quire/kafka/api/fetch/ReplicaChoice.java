@@ -27,12 +27,14 @@ final class ReplicaChoice {
     private record Referral(int leaderEpoch, boolean hasReturned, long endsNanos) {}
 
     final String rack;
+    private final boolean leavesADeadFollower;
     private final ClusterView broker;
     private final LongSupplier nanos;
     private final Map<Long, Referral> byPartition = new HashMap<>(2);
 
-    ReplicaChoice(String rack, ClusterView broker, LongSupplier nanos) {
+    ReplicaChoice(String rack, boolean leavesADeadFollower, ClusterView broker, LongSupplier nanos) {
         this.rack = rack;
+        this.leavesADeadFollower = leavesADeadFollower;
         this.broker = broker;
         this.nanos = nanos;
     }
@@ -45,7 +47,7 @@ final class ReplicaChoice {
     /** The node to send the consumer to now, or {@link JournalRow#NOBODY} if it is to be served here. */
     int refer(Route route) {
         Topology topology = broker.cluster().topology();
-        if (!topology.isHot(route.journal()) || isInThisNodesRack()) {
+        if (!leavesADeadFollower || !topology.isHot(route.journal()) || isInThisNodesRack()) {
             return JournalRow.NOBODY;
         }
         JournalRow row = topology.journal(route.journal());

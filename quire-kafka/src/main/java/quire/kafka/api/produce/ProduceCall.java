@@ -21,7 +21,6 @@ import quire.broker.RetryContext;
 import quire.kafka.InternalTopics;
 import quire.kafka.batch.BatchRewriter;
 import quire.kafka.batch.BatchRules;
-import quire.kafka.batch.Inflation;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
@@ -40,12 +39,6 @@ import quire.model.metadata.Topic;
  * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
-    /** About a fifth of a millisecond of decompression. */
-    private static final int INFLATION_ON_LOOP_BYTES = 256 << 10;
-
-    /** Takes a few milliseconds to check if every record is tiny. */
-    private static final int SENT_ON_LOOP_BYTES = 2 << 20;
-
     private static final int ORIGINAL_WAIT_MILLIS = 2000;
     private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
@@ -60,8 +53,7 @@ final class ProduceCall {
     /** One for each append, and one for the loop until it has made them all. */
     private final AtomicInteger unfinished = new AtomicInteger(1);
 
-    private long sentBytes;
-    private int validated;
+    private final BatchChecks checks;
     private boolean holdingOthers;
 
     /** Copies the batches out of the request, whose buffer is about to be reused. */
@@ -92,53 +84,33 @@ final class ProduceCall {
                     write.copyBatch(data.records(), exchange.version());
                 }
                 if (write.batch instanceof BatchBytes batch) {
-                    sentBytes += batch.length();
-                    write.client = ClientProfile.ofProducer(exchange, batch);
+                    write.client = ClientProfile.ofProducer(exchange, request.timeoutMs(), batch);
                 }
             }
         }
+        checks = new BatchChecks(writes, exchange.allowance(), wantsReply);
     }
 
     void start() {
         writes.forEach(write -> write.noteArrival(session.resends));
         session.started();
-        if (sentBytes <= SENT_ON_LOOP_BYTES && validate(INFLATION_ON_LOOP_BYTES, false)) {
+        if (checks.tryOnLoop()) {
             awaitDebts();
             return;
         }
         holdOthersBack();
-        exchange.inspect(() -> {
-            // A producer that wants no reply has no reason to stay, but one that is over its quota must.
-            if (exchange.isAbandoned() && (wantsReply || exchange.allowance().workDebtMillis(ApiKeys.PRODUCE) > 0)) {
-                exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
-            } else {
-                validate(Inflation.MAX_BYTES, true);
-                exchange.loop().execute(this::awaitDebts);
-            }
-        });
+        exchange.inspect(this::validateBesideLoop);
     }
 
-    private boolean validate(int inflatedBytes, boolean lastChance) {
-        Inflation inflation = new Inflation(inflatedBytes);
-        boolean done = validate(inflation, lastChance);
-        exchange.allowance().chargeInflation(inflation.inflatedBytes(), sentBytes);
-        return done;
-    }
-
-    /** Returns false if it stopped for want of a larger allowance. */
-    private boolean validate(Inflation inflation, boolean lastChance) {
-        for (; validated < writes.size(); validated++) {
-            PartitionWrite write = writes.get(validated);
-            try {
-                write.validate(inflation);
-            } catch (ApiException e) {
-                if (inflation.isSpent() && !lastChance) {
-                    return false;
-                }
-                write.refuse(e);
-            }
+    private void validateBesideLoop() {
+        // A producer that wants no reply has no reason to stay, but one that is over its quota must.
+        if (exchange.isAbandoned() && (wantsReply || exchange.allowance().workDebtMillis(ApiKeys.PRODUCE) > 0)) {
+            exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
+        } else if (checks.takeTurn(System.nanoTime())) {
+            exchange.loop().execute(this::awaitDebts);
+        } else {
+            exchange.inspect(this::validateBesideLoop);
         }
-        return true;
     }
 
     /** It waits rather than be refused, since the requests behind it would overtake its retry. */

@@ -31,7 +31,7 @@ class ReplicaChoiceTest {
                     NodeInfo.Duty.NORMAL))
             .toList();
     private long nanos;
-    private final ReplicaChoice choice = new ReplicaChoice("rack3", broker, () -> nanos);
+    private final ReplicaChoice choice = new ReplicaChoice("rack3", true, broker, () -> nanos);
 
     ReplicaChoiceTest() {
         nodes.forEach(node -> broker.change(new Change.PutNode(node)));
@@ -48,8 +48,16 @@ class ReplicaChoiceTest {
     void onlyAHotPartitionsConsumerInAFollowersRackIsReferred() {
         assertThat(choice.refer(HOT)).isEqualTo(3);
         assertThat(choice.refer(QUIET)).isEqualTo(NOBODY);
-        assertThat(new ReplicaChoice("rack1", broker, () -> nanos).refer(HOT)).isEqualTo(NOBODY);
-        assertThat(new ReplicaChoice("rack9", broker, () -> nanos).refer(HOT)).isEqualTo(NOBODY);
+        assertThat(new ReplicaChoice("rack1", true, broker, () -> nanos).refer(HOT))
+                .isEqualTo(NOBODY);
+        assertThat(new ReplicaChoice("rack9", true, broker, () -> nanos).refer(HOT))
+                .isEqualTo(NOBODY);
+    }
+
+    @Test
+    void aClientThatMayWaitForADeadFollowerIsNotReferred() {
+        assertThat(new ReplicaChoice("rack3", false, broker, () -> nanos).refer(HOT))
+                .isEqualTo(NOBODY);
     }
 
     @Test
