@@ -1,5 +1,6 @@
 package quire.spi;
 
+import quire.model.entry.Entry;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,4 +38,7 @@ public interface ReplicaView {
 
     /** The position that the next entry will have. */
     long end();
+
+    /** One that the state has yet to apply: from its position up to {@link #end}. */
+    Entry entry(long position);
 }

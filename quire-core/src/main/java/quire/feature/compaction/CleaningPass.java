@@ -1,5 +1,8 @@
 package quire.feature.compaction;
 
+import quire.feature.queues.QueueAttendance;
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +64,11 @@ final class CleaningPass {
     private final CleaningRules rules;
     private final PieceSnapshot before;
     private final long stableOffset;
+    private final LatestOffsets latest;
+    private final QueuedJobs jobs;
+
+    /** An older build would drop a tombstone ahead of a spared value. So while one may yet lead, a pass ends at the first job. */
+    private final boolean cleansAroundJobs;
 
     private long scannedBytes;
     private long rereadBytes;
@@ -77,6 +85,18 @@ final class CleaningPass {
         this.rules = new CleaningRules(topic.cleanup());
         this.before = PieceSnapshot.of(open, journal);
         this.stableOffset = node.partitions().stableOffset(route);
+        this.latest = new LatestOffsets(host.keyMapBytes());
+        this.jobs = new QueuedJobs(journal, open.id());
+        this.cleansAroundJobs = node.cluster().versions().allows(2);
+    }
+
+    /** Whether it ended early, and left the rest to another pass. */
+    boolean hadTooManyKeys() {
+        return latest.hasOverflowed();
+    }
+
+    private long queuesLimit() {
+        return cleansAroundJobs ? jobs.unexaminedOffset() : jobs.firstSparedOffset();
     }
 
     /** Of uncleaned messages. */
@@ -95,9 +115,12 @@ final class CleaningPass {
 
     /** Gives false if there was too little to clean. Completes on any thread. */
     CompletableFuture<Boolean> run() {
+        if (cleansAroundJobs) {
+            QueueAttendance.noteUnattended(node, journal.id(), open.id(), host.queuePatienceMillis());
+        }
         return CompletableFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
-                        cleanable -> rules.callsForPass(before, cleanable.bytes())
+                        cleanable -> rules.callsForPass(before, cleanable.bytes(), jobs, queuesLimit())
                                 ? clean(cleanable).thenApply(_ -> true)
                                 : CompletableFuture.completedFuture(false),
                         node.engine());
@@ -105,7 +128,7 @@ final class CleaningPass {
 
     private PieceSnapshot.Cleanable findCleanable() {
         try {
-            return before.cleanable(rules, stableOffset, journal.replica());
+            return before.cleanable(rules, Math.min(stableOffset, queuesLimit()), journal.replica());
         } catch (IOException damaged) {
             // The store has reported it for repair.
             throw new Abandoned(damaged.toString());
@@ -113,25 +136,40 @@ final class CleaningPass {
     }
 
     private CompletableFuture<Void> clean(PieceSnapshot.Cleanable cleanable) {
-        var latest = new LatestOffsets(host.keyMapBytes());
         var scan = new KeyScan(before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest);
-        return walk(
-                        before.dirtyOffset(),
-                        offset -> offset < before.own().endOffset() && !scan.hasStopped(),
-                        SCANNED_STEPS_PER_READ * host.stepBytes(),
-                        (batches, from, aborts) -> {
-                            scannedBytes += sizeOf(batches);
-                            return CompletableFuture.runAsync(() -> scan.add(batches, from, aborts), host.worker());
-                        })
-                .thenCompose(_ ->
-                        copy(scan, new CopyWriter.Survivors(latest, rules.tombstonesFrom(before), scan.endOffset())));
+        long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
+        var survivors = new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo());
+        return recallLeftovers(survivors).thenCompose(_ -> scanKeys(scan)).thenCompose(_ -> copy(scan, survivors));
     }
 
-    private CompletableFuture<Void> copy(KeyScan scan, CopyWriter.Survivors survivors) {
+    private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
+        return walk(
+                before.firstLeftover(),
+                offset -> offset < before.piece().cleanedEnd(),
+                SCANNED_STEPS_PER_READ * host.stepBytes(),
+                (batches, from, _) -> {
+                    rereadBytes += sizeOf(batches);
+                    return CompletableFuture.runAsync(() -> survivors.recallKeys(batches, from, host.format()), host.worker());
+                });
+    }
+
+    private CompletableFuture<Void> scanKeys(KeyScan scan) {
+        return walk(
+                before.dirtyOffset(),
+                offset -> offset < before.own().endOffset() && !scan.hasStopped(),
+                SCANNED_STEPS_PER_READ * host.stepBytes(),
+                (batches, from, aborts) -> {
+                    scannedBytes += sizeOf(batches);
+                    return CompletableFuture.runAsync(() -> scan.add(batches, from, aborts), host.worker());
+                });
+    }
+
+    private CompletableFuture<Void> copy(KeyScan scan, Survivors survivors) {
         long start = open.firstMessageOffset();
+        long end = scan.endOffset();
         var writer =
-                new CopyWriter(route.partitionId(), start, survivors, host.format(), host.stepBytes(), freeNumbers());
-        return walk(start, offset -> offset < survivors.endOffset(), host.stepBytes(), (batches, from, aborts) -> {
+                new CopyWriter(route.partitionId(), start, end, survivors, host.format(), host.stepBytes(), freeNumbers());
+        return walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
                     rereadBytes += sizeOf(batches);
                     return CompletableFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
                             .thenComposeAsync(this::append, node.engine());
@@ -141,10 +179,9 @@ final class CleaningPass {
                     // This node's catalog may lack a change that has been confirmed, and no ping shows that it doesn't.
                     require(isCurrent && isStillAllowed(), "its topic's policy is in doubt");
                     require(
-                            !writer.copies().isEmpty()
-                                    && writer.copies().getLast().endOffset() == survivors.endOffset(),
+                            !writer.copies().isEmpty() && writer.copies().getLast().endOffset() == end,
                             "its messages have gone meanwhile");
-                    return append(List.of(new Payload.SwapInCopies(
+                    return swapIn(new Payload.SwapInCopies(
                             journal.id(),
                             open.id(),
                             writer.copies(),
@@ -153,8 +190,24 @@ final class CleaningPass {
                             scan.remainders(),
                             scan.written(),
                             survivors.tombstonesFrom(),
-                            writer.lastTombstone())));
+                            survivors.lastTombstone(),
+                            survivors.leftoversFrom(),
+                            survivors.leftoversTo()));
                 });
+    }
+
+    /** The queues are looked at again at the entry's turn, so that none can start between the two. */
+    private CompletableFuture<Void> swapIn(Payload.SwapInCopies swap) {
+        Payload.CopyRange last = swap.copies().getLast();
+        List<Payload> entries = new ArrayList<>();
+        return appendAtTurn(() -> {
+                    if (jobs.isStillCompleteBefore(last.endOffset())) {
+                        entries.add(swap);
+                        entries.addAll(jobs.expiries(last.number()));
+                    }
+                    return entries;
+                })
+                .thenRun(() -> require(!entries.isEmpty(), "a queue has come to need its messages"));
     }
 
     /** They begin at the journal's position, so that a late message about a dropped copy can't be taken for one about a new one. */
@@ -242,7 +295,11 @@ final class CleaningPass {
         }
         writtenBytes += entries.stream().mapToLong(Payload::sizeBytes).sum();
         require(writtenBytes <= Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom()), "the disks are short of space");
-        return log.appendForTenant(topic.tenant(), route, () -> entries)
+        return appendAtTurn(() -> entries);
+    }
+
+    private CompletableFuture<Void> appendAtTurn(Supplier<List<Payload>> entries) {
+        return log.appendForTenant(topic.tenant(), route, entries)
                 .thenAccept(outcome -> require(outcome == Outcome.OK, "an append has ended with " + outcome));
     }
 

@@ -21,21 +21,25 @@ record CleaningRules(CleanupPolicy policy) {
 
     /** No pass is called for before this journal time, unless the partition or the policy changes. It takes no look at the disk. */
     long dueMillis(PieceSnapshot partition) {
-        long due = tombstonesDueMillis(partition);
+        long due = Math.min(tombstonesDueMillis(partition), leftoversDueMillis(partition));
         if (partition.dirtyBytes() == 0) {
             return due;
         }
         boolean needsNoDeadline = isCrowded(partition) || isWorthItsBytes(partition, partition.dirtyBytes());
         long wait = needsNoDeadline ? 0 : deadlineAge(partition, partition.dirtyBytes());
-        long spared = partition.dirtyBytes() > sparedBytes() ? 0 : sparedMillis(partition);
+        long spared = partition.dirtyBytes() > sparedBytes() ? 0 : sparedMillis();
         return Math.min(
                 due, after(partition.oldestDirtyMillis(), Math.max(wait, Math.max(spared, policy.minLagMillis()))));
     }
 
-    /** @param cleanableBytes those of its uncleaned bytes that aren't spared */
-    boolean callsForPass(PieceSnapshot partition, long cleanableBytes) {
+    /**
+     * @param cleanableBytes those of its uncleaned bytes that aren't spared
+     * @param limitOffset queues let nothing go from here on
+     */
+    boolean callsForPass(PieceSnapshot partition, long cleanableBytes, QueuedJobs jobs, long limitOffset) {
         long now = partition.nowMillis();
-        return tombstonesDueMillis(partition) <= now
+        return (tombstonesDueMillis(partition) <= now && partition.cleaning().lastTombstone() < limitOffset)
+                || (leftoversDueMillis(partition) <= now && !jobs.spares(partition.firstLeftover()))
                 || (cleanableBytes > 0
                         && (isCrowded(partition)
                                 || isWorthItsBytes(partition, cleanableBytes)
@@ -45,15 +49,11 @@ record CleaningRules(CleanupPolicy policy) {
 
     /** How long a partition that seemed due, but had too little to clean, is left to age. */
     long recheckMillis() {
-        return Math.max(usuallySparedMillis(), policy.minLagMillis()) / 16;
+        return Math.max(sparedMillis(), policy.minLagMillis()) / 16;
     }
 
     /** A message is spared while it is this young, unless {@link #sparedBytes} have followed it. */
-    long sparedMillis(PieceSnapshot partition) {
-        return isCrowded(partition) ? 0 : usuallySparedMillis();
-    }
-
-    private long usuallySparedMillis() {
+    long sparedMillis() {
         return Math.min(SPARED_MILLIS, Math.min(policy.segmentMillis(), policy.maxLagMillis() / 2));
     }
 
@@ -72,6 +72,14 @@ record CleaningRules(CleanupPolicy policy) {
                         || cleaning.lastTombstone() >= partition.piece().cleanedEnd()
                 ? NEVER
                 : after(cleaning.cleaned().millisOf(cleaning.lastTombstone(), NEVER), policy.tombstoneMillis());
+    }
+
+    private long leftoversDueMillis(PieceSnapshot partition) {
+        if (partition.firstLeftover() == Long.MAX_VALUE) {
+            return NEVER;
+        }
+        long lastCleaned = partition.cleaning().cleaned().millisOf(partition.piece().cleanedEnd() - 1, NEVER);
+        return after(lastCleaned, Math.min(policy.maxLagMillis(), policy.segmentMillis()));
     }
 
     private static boolean isCrowded(PieceSnapshot partition) {

@@ -25,19 +25,11 @@ import quire.spi.BatchFormat.Records;
  * that has none at or after their offset. Where survivors lie further apart than a batch can span, another copy begins.
  */
 final class CopyWriter {
-    /** @param endOffset the record just before it always survives, so that the copies reach the uncleaned messages */
-    record Survivors(LatestOffsets latest, long tombstonesFrom, long endOffset) {
-        boolean include(Records record) {
-            if (record.offset() == endOffset - 1) {
-                return true;
-            }
-            return record.key() instanceof BatchFormat.KeyDigest key
-                    && latest.get(key) <= record.offset()
-                    && !(record.isTombstone() && record.offset() < tombstonesFrom);
-        }
-    }
-
     private final long partitionId;
+
+    /** The record just before it always survives, so that the copies reach the uncleaned messages. */
+    private final long endOffset;
+
     private final Survivors survivors;
     private final BatchFormat format;
     private final int batchBytes;
@@ -48,17 +40,18 @@ final class CopyWriter {
     private long baseOffset;
 
     private BatchFormat.@Nullable Builder building;
-    private long lastTombstone = Cleaning.NO_TOMBSTONE;
 
     CopyWriter(
             long partitionId,
             long startOffset,
+            long endOffset,
             Survivors survivors,
             BatchFormat format,
             int batchBytes,
             List<Integer> freeNumbers) {
         this.partitionId = partitionId;
         this.baseOffset = startOffset;
+        this.endOffset = endOffset;
         this.survivors = survivors;
         this.format = format;
         this.batchBytes = batchBytes;
@@ -69,17 +62,13 @@ final class CopyWriter {
         return List.copyOf(copies);
     }
 
-    long lastTombstone() {
-        return lastTombstone;
-    }
-
     /** The entries for the next batches' survivors from an offset on. */
     List<Payload> pack(List<CommittedBatch> batches, long from, Aborts aborts) {
         List<Payload> entries = new ArrayList<>();
         try {
             for (CommittedBatch batch : batches) {
                 BatchBytes bytes = batch.bytes();
-                if (bytes.isMarker() && bytes.endOffset() == survivors.endOffset()) {
+                if (bytes.isMarker() && bytes.endOffset() == endOffset) {
                     endWith(bytes, entries);
                 } else if (!bytes.isMarker() && !aborts.cover(bytes)) {
                     addSurvivors(bytes, from, entries);
@@ -96,8 +85,8 @@ final class CopyWriter {
 
     private void addSurvivors(BatchBytes batch, long from, List<Payload> entries) {
         try (Records records = format.open(batch)) {
-            while (records.next() && records.offset() < survivors.endOffset()) {
-                if (records.offset() >= from && survivors.include(records)) {
+            while (records.next() && records.offset() < endOffset) {
+                if (records.offset() >= from && (records.offset() == endOffset - 1 || survivors.include(records))) {
                     add(records, entries);
                 }
             }
@@ -126,9 +115,6 @@ final class CopyWriter {
             building = record.beginBatch(baseOffset);
         }
         building.add(record);
-        if (record.isTombstone() && record.offset() < survivors.endOffset() - 1) {
-            lastTombstone = record.offset();
-        }
     }
 
     private void openCopyIfNeeded(long offset, List<Payload> entries) {

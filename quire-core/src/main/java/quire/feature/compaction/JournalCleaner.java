@@ -205,7 +205,8 @@ final class JournalCleaner implements JournalPart {
         return null;
     }
 
-    void onPassEnded(long pieceId, boolean hasCleaned, @Nullable Throwable failure, long tookMillis) {
+    void onPassEnded(
+            long pieceId, boolean hasCleaned, boolean hadTooManyKeys, @Nullable Throwable failure, long tookMillis) {
         long rest = 0;
         if (catalog.topicOfPartition(pieceId) instanceof Topic topic) {
             if (failure instanceof CleaningPass.Abandoned) {
@@ -221,6 +222,8 @@ final class JournalCleaner implements JournalPart {
         if (log != null) {
             appendedEnd = journal.replica().end();
         }
-        schedule.restUntil(pieceId, journal.nowMillis() + Math.max(REST_MILLIS, rest));
+        // The rest lets new messages gather, but a backlog of keys is there already.
+        long leastRest = hasCleaned && hadTooManyKeys ? 0 : REST_MILLIS;
+        schedule.restUntil(pieceId, journal.nowMillis() + Math.max(leastRest, rest));
     }
 }

@@ -4,7 +4,7 @@ import quire.spi.BatchFormat.KeyDigest;
 
 /** The last offset of each key, in one array that grows up to a limit. */
 final class LatestOffsets {
-    /** A key's digest, and then its offset plus one, which is 0 in a free slot. */
+    /** A key's digest, and then its offset plus one, which is 0 in a free slot. The sign bit marks a key with a leftover. */
     private static final int SLOT_WORDS = 3;
 
     private static final int FIRST_SLOTS = 8;
@@ -12,6 +12,7 @@ final class LatestOffsets {
     private final int maxSlots;
     private long[] words = new long[FIRST_SLOTS * SLOT_WORDS];
     private int size;
+    private boolean hasOverflowed;
 
     LatestOffsets(int maxBytes) {
         this.maxSlots = Integer.highestOneBit(maxBytes / (SLOT_WORDS * Long.BYTES));
@@ -24,6 +25,7 @@ final class LatestOffsets {
             int slots = words.length / SLOT_WORDS;
             if (size >= slots - slots / 8) {
                 if (slots >= maxSlots) {
+                    hasOverflowed = true;
                     return false;
                 }
                 grow();
@@ -39,7 +41,25 @@ final class LatestOffsets {
 
     /** -1 for an unknown key. */
     long get(KeyDigest key) {
-        return words[find(words, key.high(), key.low()) + 2] - 1;
+        return (words[find(words, key.high(), key.low()) + 2] & Long.MAX_VALUE) - 1;
+    }
+
+    /** Does nothing for an unknown key. */
+    void markLeftOver(KeyDigest key) {
+        int at = find(words, key.high(), key.low()) + 2;
+        words[at] |= words[at] == 0 ? 0 : Long.MIN_VALUE;
+    }
+
+    boolean isLeftOver(KeyDigest key) {
+        return words[find(words, key.high(), key.low()) + 2] < 0;
+    }
+
+    boolean isHalfFull() {
+        return size >= maxSlots / 2;
+    }
+
+    boolean hasOverflowed() {
+        return hasOverflowed;
     }
 
     private void grow() {

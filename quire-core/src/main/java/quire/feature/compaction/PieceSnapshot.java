@@ -55,6 +55,12 @@ record PieceSnapshot(
         return all.partitionId();
     }
 
+    /** Where the messages begin that the last pass kept only for a queue. The greatest long if there are none. */
+    long firstLeftover() {
+        long first = Math.max(firstOffset, cleaning.leftoversFrom());
+        return first < Math.min(cleaning.leftoversTo(), piece.cleanedEnd()) ? first : Long.MAX_VALUE;
+    }
+
     long cleanBytes() {
         long bytes = 0;
         for (SealedPiece row : piece.history()) {
@@ -94,16 +100,16 @@ record PieceSnapshot(
         return bornMillis;
     }
 
-    /** Blocks on the disk. An earlier piece is cleanable only as a whole. Nothing from the stable offset on is. */
-    Cleanable cleanable(CleaningRules rules, long stableOffset, ReplicaView replica) throws IOException {
-        long sparedFrom = nowMillis - rules.sparedMillis(this);
+    /** Blocks on the disk. An earlier piece is cleanable only as a whole. Nothing from the limit on is. */
+    Cleanable cleanable(CleaningRules rules, long limitOffset, ReplicaView replica) throws IOException {
+        long sparedFrom = nowMillis - rules.sparedMillis();
         long laggingFrom = nowMillis - rules.policy().minLagMillis();
         var found = new Cleanable(dirtyOffset, 0);
         for (SealedPiece row : piece.history()) {
             if (isDirty(row)) {
                 long newest = earlierPieceEndedBy(row.endOffset());
                 long bytes = found.bytes() + row.retainedBytes();
-                if (row.endOffset() > stableOffset
+                if (row.endOffset() > limitOffset
                         || newest >= laggingFrom
                         || (newest >= sparedFrom && dirtyBytes() - bytes < rules.sparedBytes())) {
                     return found;
@@ -115,13 +121,13 @@ record PieceSnapshot(
                         replica.firstBatchAfter(
                                 pieceId(), 0, sparedFrom, Math.max(0, all.bytesBefore() - rules.sparedBytes())),
                         replica.firstBatchAfter(pieceId(), 0, laggingFrom, 0),
-                        stableOffset < own.endOffset() ? replica.firstBatchAfter(pieceId(), stableOffset, 0, 0) : null)
+                        limitOffset < own.endOffset() ? replica.firstBatchAfter(pieceId(), limitOffset, 0, 0) : null)
                 .filter(batch -> batch != null && batch.baseOffset() < own.endOffset())
                 .min(Comparator.comparingLong(BatchInfo::baseOffset));
         long keptBytes =
                 all.bytesBefore() - firstKept.map(BatchInfo::bytesBefore).orElse(all.bytesBefore());
         return new Cleanable(
-                Math.min(stableOffset, firstKept.map(BatchInfo::baseOffset).orElse(own.endOffset())),
+                Math.min(limitOffset, firstKept.map(BatchInfo::baseOffset).orElse(own.endOffset())),
                 found.bytes() + Math.max(0, own.retainedBytes() - keptBytes));
     }
 }

@@ -57,7 +57,19 @@ final class ActiveQueue {
     void attach(QueueWorker worker) {
         workers.add(worker);
         worker.queues.put(route.partitionId(), this);
+        showAttendance();
         stir();
+    }
+
+    boolean hasWorkers() {
+        return !workers.isEmpty();
+    }
+
+    /** Any update undoes a note that it has no worker. */
+    void showAttendance() {
+        if (committed.isUnattended() && hasWorkers()) {
+            writer.awaitCommit(new CompletableFuture<>());
+        }
     }
 
     void detach(QueueWorker worker) {

@@ -188,6 +188,8 @@ final class LedQueues {
             ids.forEach(this::endQueuesOf);
         } else if (payload instanceof Payload.SealPieces(var ids)) {
             ids.forEach(this::endQueuesOf);
+        } else if (payload instanceof QueueEntry.NoteUnattended note) {
+            node.context.engine().execute(() -> queuesOf(note.pieceId()).forEach(ActiveQueue::showAttendance));
         } else if (payload instanceof QueueEntry entry && !(entry instanceof QueueEntry.UpdateQueue)) {
             queuesOf(entry.pieceId()).forEach(ActiveQueue::endIfReplaced);
         }

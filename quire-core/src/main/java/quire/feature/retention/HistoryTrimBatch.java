@@ -63,18 +63,17 @@ final class HistoryTrimBatch {
                 return;
             }
             if (row.startOffset() < offset || row.oldestMillis() < oldestKept || row.retainedBytes() > own.bytes()) {
-                var query = new TrimQuery(
-                        PieceIds.partitionOf(open.id()),
-                        row.number(),
-                        row.endOffset(),
-                        Math.max(offset, row.startOffset()),
-                        own.ageMillis(),
-                        own.bytes());
-                queries.computeIfAbsent(row.journal(), _ -> new ArrayList<>()).add(query);
+                ask(open, row, Math.max(offset, row.startOffset()), own);
             }
             laterBytes += row.retainedBytes();
             newestMillis = row.oldestMillis();
         }
+    }
+
+    private void ask(Partition open, SealedPiece row, long offset, RetentionLimits limits) {
+        var query = new TrimQuery(
+                PieceIds.partitionOf(open.id()), row.number(), row.endOffset(), offset, limits.ageMillis(), limits.bytes());
+        queries.computeIfAbsent(row.journal(), _ -> new ArrayList<>()).add(query);
     }
 
     /** As {@link quire.model.Piece#unfreed}, but an empty piece stays while its archive speaks of retained messages. */
@@ -90,6 +89,10 @@ final class HistoryTrimBatch {
     /** Tells the earlier pieces' journals of the committed trims that they haven't confirmed. */
     void free(Partition open, @Nullable BackupPart backups) {
         for (SealedPiece row : unfreedPieces(journal.replica().state(), open)) {
+            if (row.isCopy() && !row.isEmpty()) {
+                // The start may have moved into it while it was written, and then it is listed at its whole size.
+                ask(open, row, row.startOffset(), RetentionLimits.NONE);
+            }
             if (backups == null || backups.mayFree(open, row)) {
                 unfreed.computeIfAbsent(row.journal(), _ -> new ArrayList<>())
                         .add(new ListedPiece(PieceIds.partitionOf(open.id()), row));

@@ -68,6 +68,9 @@ final class HistoryTrimmer {
                 && catalog.topicOfPartition(open.id()) instanceof Topic topic)) {
             return null;
         }
+        if (!query.isForRetention() && location.startOffset() == row.startOffset() && location.bytesLeft() == row.retainedBytes()) {
+            return null;
+        }
         long laterBytes = open.retainedBytes() + open.piece().bytesAfter(row.number());
         RetentionLimits whole = RetentionLimits.of(topic, catalog);
         RetentionLimits limits = whole.before(laterBytes);

@@ -11,7 +11,10 @@ record RetentionLimits(long ageMillis, long bytes) {
 
     static RetentionLimits of(Topic topic, Catalog catalog) {
         boolean deletes = topic.cleanup().deletes();
-        // A tenant's cap holds whatever its topics ask.
+        if (!deletes && topic.cleanup().compacts()) {
+            // A key's last value is wanted however old it is, so not even its tenant's cap takes it.
+            return NONE;
+        }
         long age = deletes
                 ? catalog.tenants().retentionMillis(topic)
                 : catalog.tenants().retentionCapMillis(topic.tenant());

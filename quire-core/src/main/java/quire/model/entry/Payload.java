@@ -1,5 +1,6 @@
 package quire.model.entry;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.OffsetGaps;
 import quire.model.PieceIds;
@@ -149,6 +150,7 @@ public sealed interface Payload
      * @param written by when their messages were first written
      * @param tombstonesFrom the tombstones before this offset were old enough to be left out
      * @param lastTombstone the offset of the last one that another cleaning could leave out, or -1
+     * @param leftoversFrom with {@code leftoversTo}, surrounds the messages that were kept only for a queue. Both are 0 if none was.
      */
     record SwapInCopies(
             int journal,
@@ -159,7 +161,9 @@ public sealed interface Payload
             List<SealedPiece> remainders,
             TimeMarks written,
             long tombstonesFrom,
-            long lastTombstone)
+            long lastTombstone,
+ @Since(2) long leftoversFrom,
+ @Since(2) long leftoversTo)
             implements Payload {
         void write(ByteWriter out) {
             out.int32(journal)
@@ -170,7 +174,7 @@ public sealed interface Payload
                     .structs(remainders, SealedPiece::write)
                     .struct(written, TimeMarks::write)
                     .int64(tombstonesFrom)
-                    .int64(lastTombstone);
+                    .int64(lastTombstone).int64(leftoversFrom).int64(leftoversTo);
         }
 
         static SwapInCopies read(ByteReader in) {
@@ -181,7 +185,7 @@ public sealed interface Payload
                     in.struct(OffsetGaps::read),
                     in.structs(Trim::read),
                     in.structs(SealedPiece::read),
-                    in.struct(TimeMarks::read),
+                    in.struct(TimeMarks::read), in.int64(), in.int64(),
                     in.int64(),
                     in.int64());
         }

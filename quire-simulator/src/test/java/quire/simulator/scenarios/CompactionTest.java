@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.util.stream.IntStream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -120,13 +121,54 @@ class CompactionTest extends MovedPartitionStory {
     }
 
     @Test
-    void aTenantsCapOnRetentionAppliesToACompactedTopic() {
+    void aTenantsCapOnRetentionTakesNoLastValueUnlessThePolicyDeletes() {
         compactPromptly();
         write("a=1");
         cluster.administer(new TenantCommand.SetQuotas("acme", Map.of(Quota.RETENTION_MS, 5000L)));
+        assertThat(readAfter(ofSeconds(20))).containsExactly("0:a=1");
 
-        assertThat(readAfter(ofSeconds(3))).hasSize(1);
+        set(CleanupPolicy.POLICY, "compact,delete");
+
         assertThat(readAfter(ofSeconds(5))).isEmpty();
+    }
+
+    @Test
+    void aBacklogOfMoreKeysThanOnePassCanHoldIsCleanedWithoutRests() {
+        write(IntStream.range(0, 1200).mapToObj(i -> "key" + i % 240 + "=" + i).toArray(String[]::new));
+
+        compactPromptly();
+        Duration began = cluster.elapsed();
+        while (readAfter(ofSeconds(1)).size() > 240) {
+            assertThat(cluster.elapsed().minus(began)).isLessThan(ofSeconds(200));
+        }
+
+        assertThat(cluster.elapsed().minus(began)).isLessThan(ofSeconds(passes() / 2));
+    }
+
+    @Test
+    void messagesThatAreDeletedDuringACleaningAreNoLongerCounted() {
+        write(IntStream.range(0, 10).mapToObj(i -> "key" + i + "=" + "x".repeat(9000)).toArray(String[]::new));
+        cluster.runFor(ofSeconds(1));
+        compactPromptly();
+        cluster.runUntil(this::isWritingACopy, ofSeconds(5));
+
+        cluster.await(orders.trimVia(orders.leader(), 9));
+        assertThat(earlierPieces()).isEmpty();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(earlierPieces()).hasSize(1);
+        assertThat(led().retainedBytes(orders.id())).isLessThan(10_000).isEqualTo(most(first, ReplicaStatus::retainedBytes));
+    }
+
+    @Test
+    void aPartitionThatHasMovedOftenStillHasItsNewestMessagesSpared() {
+        set(CleanupPolicy.POLICY, "compact");
+        for (int moves = 0; moves < 40; moves++) {
+            write("a=" + moves);
+            orders.moveTo(moves % 2 == 0 ? second : third);
+        }
+
+        assertThat(readAfter(ofSeconds(10))).hasSize(40);
     }
 
     @Test
@@ -142,6 +184,8 @@ class CompactionTest extends MovedPartitionStory {
 
     @Test
     void aPartitionThatKeepsMovingIsCleanedBeforeItRunsOutOfPieces() {
+        configure(orders, CleanupPolicy.SEGMENT_MS, 2000);
+        set(CleanupPolicy.DIRTY_RATIO, "1");
         set(CleanupPolicy.POLICY, "compact");
         for (int moves = 0; moves < 2 * Piece.MAX_PIECES; moves++) {
             write("key" + moves + "=1");

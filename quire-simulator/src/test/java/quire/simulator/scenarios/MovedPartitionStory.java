@@ -105,4 +105,9 @@ abstract class MovedPartitionStory {
                 .max()
                 .orElseThrow();
     }
+
+    /** For a partition that hasn't moved or been cleaned. */
+    boolean isWritingACopy() {
+        return orders.leader().piecesOf(orders, first).size() > 1;
+    }
 }

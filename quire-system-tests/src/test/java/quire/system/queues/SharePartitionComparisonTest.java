@@ -65,7 +65,7 @@ class SharePartitionComparisonTest {
             this.random = new Random(seed);
             this.kafkas = kafkas;
             this.quires = new Deliveries(
-                    new QueueRow("group", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE),
+                    new QueueRow("group", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0),
                     QueueSettings.of(
                             Map.of(QueueSettings.BACKOFF_MS, "0", QueueSettings.MAX_DELIVERIES, "" + maxDeliveries)),
                     0);

@@ -1,5 +1,6 @@
 package quire.feature.queues.state;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.Kinds;
 import quire.model.entry.FeaturePayload;
@@ -38,6 +39,14 @@ public sealed interface QueueEntry extends FeaturePayload {
         }
     }
 
+    /** The queue has no worker. Unless an update comes first, compaction stops sparing its messages at that journal time. */
+    @Since(2)
+    record NoteUnattended(long pieceId, String group, long sparedUntilMillis) implements QueueEntry {}
+
+    /** If that cleaned copy has just been swapped in, so many unfinished messages have expired. */
+    @Since(2)
+    record CountCleaned(long pieceId, String group, long generation, int copyNumber, long count) implements QueueEntry {}
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
             .add(
                     128,
@@ -53,6 +62,16 @@ public sealed interface QueueEntry extends FeaturePayload {
                     DropQueue.class,
                     (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.ticket()),
                     in -> new DropQueue(in.int64(), in.string(), in.int64()))
+            .add(
+                    142,
+                    NoteUnattended.class,
+                    (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.sparedUntilMillis()),
+                    in -> new NoteUnattended(in.int64(), in.string(), in.int64()))
+            .add(
+                    143,
+                    CountCleaned.class,
+                    (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.generation()).int32(m.copyNumber()).int64(m.count()),
+                    in -> new CountCleaned(in.int64(), in.string(), in.int64(), in.int32(), in.int64()))
             .add(
                     130,
                     UpdateQueue.class,

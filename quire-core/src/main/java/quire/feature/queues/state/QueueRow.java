@@ -1,5 +1,6 @@
 package quire.feature.queues.state;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -10,6 +11,7 @@ import quire.model.codec.ByteWriter;
  * @param generation the ticket with which it was started or last reset
  * @param ticket the highest that it has seen. See {@link QueueEntry}.
  * @param nextOffset every message before it is finished, unless a range or a stretch says otherwise
+ * @param sparedUntilMillis 0, or see {@link QueueEntry.NoteUnattended}
  */
 public record QueueRow(
         String group,
@@ -18,7 +20,8 @@ public record QueueRow(
         long nextOffset,
         List<Range> unfinished,
         Delays delays,
-        Totals totals) {
+        Totals totals,
+        @Since(2) long sparedUntilMillis) {
     /** The same with its times counted from another origin. One that has passed becomes 0. */
     QueueRow retimed(long oldNowMillis, long newNowMillis) {
         List<Range> ranges = unfinished.stream()
@@ -29,7 +32,8 @@ public record QueueRow(
                         each.deliveries(),
                         each.dueMillis() > oldNowMillis ? each.dueMillis() - oldNowMillis + newNowMillis : 0))
                 .toList();
-        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals);
+        long spared = sparedUntilMillis == 0 ? 0 : Math.max(1, sparedUntilMillis - oldNowMillis) + newNowMillis;
+        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals, spared);
     }
 
     /** Only what lies before an offset. */
@@ -39,7 +43,7 @@ public record QueueRow(
                 .map(each -> new Range(
                         each.from(), Math.min(end, each.to()), each.fate(), each.deliveries(), each.dueMillis()))
                 .toList();
-        return new QueueRow(group, generation, ticket, Math.min(end, nextOffset), ranges, delays.before(end), totals);
+        return new QueueRow(group, generation, ticket, Math.min(end, nextOffset), ranges, delays.before(end), totals, sparedUntilMillis);
     }
 
     void write(ByteWriter out) {
@@ -49,7 +53,7 @@ public record QueueRow(
                 .int64(nextOffset)
                 .structs(unfinished, Range::write)
                 .struct(delays, Delays::write)
-                .struct(totals, Totals::write);
+                .struct(totals, Totals::write).int64(sparedUntilMillis);
     }
 
     static QueueRow read(ByteReader in) {
@@ -60,6 +64,6 @@ public record QueueRow(
                 in.int64(),
                 in.structs(Range::read),
                 in.struct(Delays::read),
-                in.struct(Totals::read));
+                in.struct(Totals::read), in.int64());
     }
 }

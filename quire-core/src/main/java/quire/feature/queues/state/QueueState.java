@@ -22,6 +22,7 @@ public final class QueueState {
     private long deadLettered;
     private long dropped;
     private long expired;
+    private long sparedUntilMillis;
 
     QueueState(QueueRow row) {
         group = row.group();
@@ -33,6 +34,7 @@ public final class QueueState {
         deadLettered = row.totals().deadLettered();
         dropped = row.totals().dropped();
         expired = row.totals().expired();
+        sparedUntilMillis = row.sparedUntilMillis();
         row.unfinished().forEach(range -> assign(range.from(), range.to(), range));
     }
 
@@ -73,7 +75,7 @@ public final class QueueState {
                         run.value().deliveries(),
                         run.value().dueMillis()))
                 .toList();
-        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals());
+        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals(), sparedUntilMillis);
     }
 
     /** False if it has seen that ticket or a later one. */
@@ -85,6 +87,7 @@ public final class QueueState {
 
     /** Only an admission touches messages that aren't unfinished, and none touches those before the partition's start. */
     void update(QueueEntry.UpdateQueue update, long startOffset) {
+        sparedUntilMillis = 0;
         unfinished.add(nextOffset, update.nextOffset(), Status.NEW);
         nextOffset = Math.max(nextOffset, update.nextOffset());
         delays = update.delays().from(startOffset);
@@ -127,5 +130,18 @@ public final class QueueState {
                 - delays.from(startOffset).count();
         nextOffset = Math.max(nextOffset, startOffset);
         delays = delays.from(startOffset);
+    }
+
+    /** See {@link QueueEntry.NoteUnattended}. */
+    public boolean isUnattended() {
+        return sparedUntilMillis != 0;
+    }
+
+    void spareUntil(long millis) {
+        sparedUntilMillis = millis;
+    }
+
+    void countExpired(long count) {
+        expired += count;
     }
 }

@@ -1,5 +1,6 @@
 package quire.feature.queues.state;
 
+import quire.model.entry.SealedPiece;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +114,19 @@ public final class Queues implements JournalStateMachine {
                     replace(piece.id(), queue, null);
                 }
             }
+            case QueueEntry.NoteUnattended note -> {
+                if (queue != null) {
+                    edit(piece.id(), queue, () -> queue.spareUntil(note.sparedUntilMillis()));
+                }
+            }
+            case QueueEntry.CountCleaned cleaned -> {
+                if (queue != null
+                        && queue.generation() == cleaned.generation()
+                        && piece.piece().lastCopy() instanceof SealedPiece copy
+                        && copy.number() == cleaned.copyNumber()) {
+                    edit(piece.id(), queue, () -> queue.countExpired(cleaned.count()));
+                }
+            }
             case QueueEntry.UpdateQueue update -> {
                 if (queue != null && queue.generation() == update.generation()) {
                     edit(piece.id(), queue, () -> queue.update(update, piece.firstRetainedOffset()));
@@ -131,7 +145,7 @@ public final class Queues implements JournalStateMachine {
     private static QueueState started(QueueEntry.StartQueue start, PieceView piece) {
         long offset = Math.max(piece.firstRetainedOffset(), Math.min(start.startOffset(), piece.nextOffset()));
         return new QueueState(new QueueRow(
-                start.group(), start.ticket(), start.ticket(), offset, List.of(), Delays.NONE, Totals.NONE));
+                start.group(), start.ticket(), start.ticket(), offset, List.of(), Delays.NONE, Totals.NONE, 0));
     }
 
     private void edit(long pieceId, QueueState queue, Runnable change) {

@@ -18,7 +18,7 @@ class DelaySweepTest {
     private static final QueueSettings DELAYING = QueueSettings.of(Map.of(QueueSettings.DELAYS, "true"));
 
     private final Deliveries queue =
-            new Deliveries(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE), DELAYING, 0);
+            new Deliveries(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0), DELAYING, 0);
     private final DelaySweep sweep = new DelaySweep(queue);
     private final Random random = new Random(1);
     private final long[] deliveredMillis = new long[MESSAGES];

@@ -196,6 +196,11 @@ final class TieredJournal implements ReplicaView {
     }
 
     @Override
+    public Entry entry(long position) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long end() {
         return state.position();
     }

@@ -1,0 +1,102 @@
+package quire.feature.compaction;
+
+import java.util.List;
+import quire.model.entry.CommittedBatch;
+import quire.spi.BatchFormat;
+import quire.spi.BatchFormat.KeyDigest;
+import quire.spi.BatchFormat.Records;
+
+/**
+ * Decides which records one pass keeps. Those that stay only because a queue needs them are <b>leftovers</b>. The next pass reads
+ * their keys again, since they must go in the end, and no tombstone may go before them.
+ */
+final class Survivors {
+    private final LatestOffsets latest;
+    private final QueuedJobs jobs;
+    private final long tombstonesFrom;
+    private final long earlierLeftoversTo;
+
+    /** There was no room for the keys of the earlier leftovers from here on. */
+    private long unjudgedFrom = Long.MAX_VALUE;
+
+    private long leftoversFrom = Long.MAX_VALUE;
+    private long leftoversTo;
+    private long lastTombstone = Cleaning.NO_TOMBSTONE;
+
+    Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo) {
+        this.latest = latest;
+        this.jobs = jobs;
+        this.tombstonesFrom = tombstonesFrom;
+        this.earlierLeftoversTo = earlierLeftoversTo;
+    }
+
+    /** For the cleaned batches from the first leftover on, before any uncleaned key is noted. */
+    void recallKeys(List<CommittedBatch> batches, long from, BatchFormat format) {
+        for (CommittedBatch batch : batches) {
+            try (Records records = format.open(batch.bytes())) {
+                while (!batch.bytes().isMarker() && records.next()) {
+                    if (records.offset() >= from && records.key() instanceof KeyDigest key) {
+                        recall(key, records.offset());
+                    }
+                }
+            }
+        }
+    }
+
+    private void recall(KeyDigest key, long offset) {
+        boolean mayBeLeftover = offset < earlierLeftoversTo;
+        if (latest.get(key) >= 0 || (mayBeLeftover && !latest.isHalfFull())) {
+            latest.put(key, offset);
+        } else if (mayBeLeftover) {
+            unjudgedFrom = Math.min(unjudgedFrom, offset);
+            noteLeftover(offset);
+        }
+    }
+
+    /** To be asked once for each record, in order. */
+    boolean include(Records record) {
+        long offset = record.offset();
+        KeyDigest key = record.key();
+        if (key != null && latest.get(key) <= offset && (!record.isTombstone() || keepsTombstone(key, offset))) {
+            return true;
+        }
+        if (!jobs.spares(offset)) {
+            jobs.noteRemoved(offset);
+            return false;
+        }
+        noteLeftover(offset);
+        if (key != null) {
+            latest.markLeftOver(key);
+        }
+        return true;
+    }
+
+    private boolean keepsTombstone(KeyDigest key, long offset) {
+        if (offset >= tombstonesFrom) {
+            lastTombstone = offset;
+            return true;
+        }
+        return offset >= unjudgedFrom || latest.isLeftOver(key);
+    }
+
+    private void noteLeftover(long offset) {
+        leftoversFrom = Math.min(leftoversFrom, offset);
+        leftoversTo = Math.max(leftoversTo, offset + 1);
+    }
+
+    long tombstonesFrom() {
+        return tombstonesFrom;
+    }
+
+    long lastTombstone() {
+        return lastTombstone;
+    }
+
+    long leftoversFrom() {
+        return Math.min(leftoversFrom, leftoversTo);
+    }
+
+    long leftoversTo() {
+        return leftoversTo;
+    }
+}
