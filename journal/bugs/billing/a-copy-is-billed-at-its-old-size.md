@@ -8,4 +8,7 @@ A later search found the true size. But the start was the same, so nothing seeme
 
 **Fix.** A change of size at the same start makes the row unconfirmed again. `PieceTest` shows it, and the schedule passes.
 
-**Left.** Until such a search or the next cleaning, both counts include the deleted messages.
+**Left at first.** Until such a search or the next cleaning, both counts included the deleted messages. That was listed as a known issue.
+
+**Second fix.** While a copy's start is unconfirmed, its leader asks for that search itself. It costs one look into the index for each trim of a copy. A failover in the milliseconds between the confirmation and a slower search still leaves the old size.
+`CompactionTest.messagesThatAreDeletedDuringACleaning…` shows it.

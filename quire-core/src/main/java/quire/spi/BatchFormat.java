@@ -1,5 +1,6 @@
 package quire.spi;
 
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 
@@ -51,4 +52,11 @@ public interface BatchFormat {
     }
 
     Records open(BatchBytes batch);
+
+    /**
+     * Builds one batch of some of a source's records, compressed as tightly as it must be. Null if it would still be too large.
+     *
+     * @param places picks at least one record, by its place in the source, from 0
+     */
+    @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes);
 }

@@ -1,5 +1,7 @@
 package quire.simulator;
 
+import quire.model.metadata.Versions;
+import quire.model.metadata.Build;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -34,6 +36,8 @@ public final class Blueprint {
     BucketSettings bucket;
 
     private @Nullable PoolLayout pool;
+
+    Build build = Build.THIS;
 
     Blueprint(int nodes) {
         this.nodes = nodes;
@@ -122,6 +126,12 @@ public final class Blueprint {
     /** Tells of each fault, each metadata commit and each message but the heartbeats, as it happens. */
     public Blueprint trace(@Nullable Consumer<String> lines) {
         trace = lines;
+        return this;
+    }
+
+    /** Its cluster version stays the first. */
+    public Blueprint unfinalised() {
+        build = new Build("first", Versions.FIRST, Versions.FIRST);
         return this;
     }
 

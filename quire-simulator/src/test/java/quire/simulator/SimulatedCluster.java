@@ -57,6 +57,7 @@ public final class SimulatedCluster {
 
     SimulatedCluster(Blueprint blueprint) {
         this.blueprint = blueprint;
+        this.buildOfNewNodes = blueprint.build;
         this.world = new World(blueprint.seed, blueprint.trace);
         this.invariants = new Invariants(this);
         this.network = new SimulatedNetwork(this);

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -40,6 +41,14 @@ final class SimulatedFormat implements BatchFormat {
     @Override
     public BatchFormat.Records open(BatchBytes batch) {
         return new Cursor(recordsIn(batch.array()), batch.leaderEpoch());
+    }
+
+    @Override
+    public @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes) {
+        List<KeyedRecord> all = recordsIn(source.array());
+List<KeyedRecord> records = IntStream.range(0, all.size()).filter(places).mapToObj(all::get).toList();
+        BatchBytes batch = new Packer(baseOffset, source.leaderEpoch(), records).build();
+        return batch.length() <= maxBytes ? batch : null;
     }
 
     private static final class Cursor implements BatchFormat.Records {

@@ -168,7 +168,7 @@ final class CleaningPass {
         long start = open.firstMessageOffset();
         long end = scan.endOffset();
         var writer =
-                new CopyWriter(route.partitionId(), start, end, survivors, host.format(), host.stepBytes(), freeNumbers());
+                new CopyWriter(route.partitionId(), start, end, survivors, host, topic.batchLimit(), freeNumbers());
         return walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
                     rereadBytes += sizeOf(batches);
                     return CompletableFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())

@@ -1,5 +1,8 @@
 package quire.feature.compaction;
 
+import quire.spi.CleanerHost;
+import java.util.function.IntPredicate;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -25,6 +28,9 @@ import quire.spi.BatchFormat.Records;
  * that has none at or after their offset. Where survivors lie further apart than a batch can span, another copy begins.
  */
 final class CopyWriter {
+    /** The most that a record takes besides its key, value and headers. */
+    private static final int RECORD_OVERHEAD_BYTES = 21;
+
     private final long partitionId;
 
     /** The record just before it always survives, so that the copies reach the uncleaned messages. */
@@ -32,7 +38,11 @@ final class CopyWriter {
 
     private final Survivors survivors;
     private final BatchFormat format;
-    private final int batchBytes;
+    private final int maxBytes;
+
+    /** Several sources' survivors share a batch up to this size before compression, which may also make them a little larger. */
+    private final int sharedBytes;
+
     private final Iterator<Integer> freeNumbers;
     private final List<Payload.CopyRange> copies = new ArrayList<>();
 
@@ -46,15 +56,16 @@ final class CopyWriter {
             long startOffset,
             long endOffset,
             Survivors survivors,
-            BatchFormat format,
-            int batchBytes,
+            CleanerHost host,
+            int maxBytes,
             List<Integer> freeNumbers) {
         this.partitionId = partitionId;
         this.baseOffset = startOffset;
         this.endOffset = endOffset;
         this.survivors = survivors;
-        this.format = format;
-        this.batchBytes = batchBytes;
+        this.format = host.format();
+        this.maxBytes = maxBytes;
+        this.sharedBytes = Math.min(host.stepBytes(), maxBytes - maxBytes / 32 - 2 * BatchBytes.HEADER_BYTES);
         this.freeNumbers = freeNumbers.iterator();
     }
 
@@ -83,13 +94,67 @@ final class CopyWriter {
         }
     }
 
-    private void addSurvivors(BatchBytes batch, long from, List<Payload> entries) {
-        try (Records records = format.open(batch)) {
-            while (records.next() && records.offset() < endOffset) {
+    private void addSurvivors(BatchBytes source, long from, List<Payload> entries) {
+        // By place in the batch, since a cleaned one may span billions of offsets.
+        var kept = new BitSet();
+        long bytes = 0;
+        long firstOffset = -1;
+        long lastOffset = -1;
+        try (Records records = format.open(source)) {
+            for (int index = 0; records.next() && records.offset() < endOffset; index++) {
                 if (records.offset() >= from && (records.offset() == endOffset - 1 || survivors.include(records))) {
-                    add(records, entries);
+                    firstOffset = kept.isEmpty() ? records.offset() : firstOffset;
+                    lastOffset = records.offset();
+                    bytes += RECORD_OVERHEAD_BYTES + records.sizeBytes();
+                    kept.set(index);
                 }
             }
+        }
+        if (kept.isEmpty()) {
+            return;
+        }
+        if (building != null && (building.sizeBytes() + bytes > sharedBytes || isOutOfReach(lastOffset))) {
+            finishBatch(entries);
+        }
+        openCopyIfNeeded(firstOffset, lastOffset, entries);
+        if (bytes <= sharedBytes) {
+            addToShared(source, kept, entries);
+        } else {
+            addApart(source, kept, 0, kept.length(), entries);
+        }
+    }
+
+    private void addToShared(BatchBytes source, BitSet kept, List<Payload> entries) {
+        try (Records records = format.open(source)) {
+            if (building != null && !building.accepts(records)) {
+                finishBatch(entries);
+            }
+            for (int index = 0; index < kept.length() && records.next(); index++) {
+                if (kept.get(index)) {
+                    building = building == null ? records.beginBatch(baseOffset) : building;
+                    building.add(records);
+                }
+            }
+        }
+    }
+
+    /** They are divided only as far as they must be, since records that were compressed together may be far larger apart. */
+    private void addApart(BatchBytes source, BitSet kept, int from, int to, List<Payload> entries) {
+        int first = kept.nextSetBit(from);
+        int last = kept.previousSetBit(to - 1);
+        IntPredicate wanted = index -> index >= first && index <= last && kept.get(index);
+        BatchBytes batch = format.select(source, wanted, baseOffset, Math.max(maxBytes, source.length()));
+        if (batch == null && first == last) {
+            batch = format.select(source, wanted, baseOffset, BatchBytes.MAX_BYTES);
+        }
+        if (batch != null) {
+            append(batch, entries);
+        } else if (first < last) {
+            int middle = first + (last - first + 1) / 2;
+            addApart(source, kept, first, middle, entries);
+            addApart(source, kept, middle, to, entries);
+        } else {
+            throw new IllegalStateException("compressed anew, a message of the batch at offset %d is too large to store".formatted(source.baseOffset()));
         }
     }
 
@@ -97,29 +162,15 @@ final class CopyWriter {
     private void endWith(BatchBytes marker, List<Payload> entries) {
         finishBatch(entries);
         long offset = marker.endOffset() - 1;
-        openCopyIfNeeded(offset, entries);
+        openCopyIfNeeded(offset, offset, entries);
         BatchBytes batch = Marker.in(marker).toBatchAfter((int) (offset - baseOffset));
         batch.stamp(baseOffset, marker.leaderEpoch());
         append(batch, entries);
     }
 
-    private void add(Records record, List<Payload> entries) {
-        if (building != null
-                && (building.sizeBytes() + record.sizeBytes() > batchBytes
-                        || !building.accepts(record)
-                        || isOutOfReach(record.offset()))) {
-            finishBatch(entries);
-        }
-        if (building == null) {
-            openCopyIfNeeded(record.offset(), entries);
-            building = record.beginBatch(baseOffset);
-        }
-        building.add(record);
-    }
-
-    private void openCopyIfNeeded(long offset, List<Payload> entries) {
-        if (copies.isEmpty() || isOutOfReach(offset)) {
-            openCopy(isOutOfReach(offset) ? offset : baseOffset, entries);
+    private void openCopyIfNeeded(long firstOffset, long lastOffset, List<Payload> entries) {
+        if (copies.isEmpty() || isOutOfReach(lastOffset)) {
+            openCopy(isOutOfReach(lastOffset) ? firstOffset : baseOffset, entries);
         }
     }
 

@@ -9,7 +9,7 @@ final class ShelfRevisions {
     private final AtomicLongArray byShelf = new AtomicLongArray(SHELVES);
 
     static int shelfOf(Topic topic) {
-        return (int) (topic.number() % SHELVES);
+        return Math.floorMod(topic.number(), SHELVES);
     }
 
     /** For a tenant's or a group's. */

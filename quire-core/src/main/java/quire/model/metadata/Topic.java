@@ -238,6 +238,10 @@ public final class Topic {
         return cleanup;
     }
 
+    public int batchLimit() {
+        return (int) numericSetting(settings, MAX_MESSAGE_BYTES, BatchBytes.USUAL_MAX_BYTES);
+    }
+
     /** The highest limit that it has ever had. A read returns a whole batch however little it asks for, so it needs room for this. */
     public int largestBatchBytes() {
         return Math.clamp(highestBatchLimit, BatchBytes.USUAL_MAX_BYTES, BatchBytes.MAX_BYTES);

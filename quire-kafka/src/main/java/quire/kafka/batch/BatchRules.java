@@ -41,7 +41,7 @@ public record BatchRules(
         }
         String codec = settings.get(TopicConfig.COMPRESSION_TYPE_CONFIG);
         return new BatchRules(
-                (int) number(settings, TopicConfig.MAX_MESSAGE_BYTES_CONFIG, DEFAULT.maxBytes),
+                topic.batchLimit(),
                 codec == null ? null : codecNamed(codec),
                 TimestampType.LOG_APPEND_TIME.name.equals(settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG)),
                 number(settings, TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, DEFAULT.maxBeforeMillis),

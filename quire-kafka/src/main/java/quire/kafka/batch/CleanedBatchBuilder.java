@@ -1,5 +1,6 @@
 package quire.kafka.batch;
 
+import org.apache.kafka.common.compress.Compression;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import quire.model.entry.BatchBytes;
@@ -13,9 +14,12 @@ final class CleanedBatchBuilder implements BatchFormat.Builder {
     private final BatchWriter writer;
 
     CleanedBatchBuilder(BatchBytes model, long baseOffset, long baseTimestamp, int maxBytes) {
+        this(model, Decompressors.of(BatchRewriter.codecOf(model)), baseOffset, baseTimestamp, maxBytes);
+    }
+
+    CleanedBatchBuilder(BatchBytes model, Compression compression, long baseOffset, long baseTimestamp, int maxBytes) {
         this.model = model;
-        this.writer =
-                new BatchWriter(Decompressors.of(BatchRewriter.codecOf(model)), baseOffset, baseTimestamp, maxBytes);
+        this.writer = new BatchWriter(compression, baseOffset, baseTimestamp, maxBytes);
     }
 
     @Override

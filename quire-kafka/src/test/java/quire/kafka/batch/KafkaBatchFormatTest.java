@@ -97,6 +97,20 @@ class KafkaBatchFormatTest {
         }
     }
 
+    @Test
+    void timestampsAsFarApartAsTheyCanBeAreKept() {
+        BatchBytes source = batchOf(
+                CompressionType.NONE,
+                new SimpleRecord(-1, new byte[1]),
+                new SimpleRecord(Long.MAX_VALUE, new byte[1]),
+                new SimpleRecord(0, new byte[1]));
+
+        BatchBytes selected = requireNonNull(format.select(source, place -> place > 0, 0, 1000));
+
+        assertThat(describe(decode(selected), _ -> true)).isEqualTo(describe(decode(source), offset -> offset > 0));
+        assertThat(describe(decode(keep(source, _ -> true)), _ -> true)).isEqualTo(describe(decode(source), _ -> true));
+    }
+
     private BatchBytes keep(BatchBytes source, LongPredicate offsets) {
         BatchFormat.Builder builder = null;
         try (BatchFormat.Records records = format.open(source)) {

@@ -1,5 +1,8 @@
 package quire.simulator.scenarios;
 
+import org.junit.jupiter.api.Nested;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.Blueprint;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -23,8 +26,10 @@ import quire.model.metadata.CleanupPolicy;
 import quire.simulator.KeyedRecord;
 
 /** The simulator's cleaners wait ten minutes for a worker, not a week. */
-class CompactedQueueTest extends MovedPartitionStory {
-    private final QueueWorker worker = new QueueWorker("acme.workers");
+class CompactedQueueTest {
+@Nested
+class Finalised extends Story {
+Finalised() {super(SimulatedCluster.withNodes(6));}
 
     @Test
     void anUnfinishedJobStaysWithItsTombstoneWhileThoseAroundItGo() {
@@ -99,38 +104,65 @@ class CompactedQueueTest extends MovedPartitionStory {
         assertThat(order(QueueOrder.Verb.DESCRIBE).totals().expired()).isEqualTo(2);
     }
 
-    private void compactPromptly() {
+}
+
+@Nested
+class WhileAnOlderBuildMayLead extends Story {
+WhileAnOlderBuildMayLead() {super(SimulatedCluster.withNodes(6).unfinalised());}
+
+@Test
+void aPassEndsAtTheFirstUnfinishedJob() {
+order(QueueOrder.Verb.START);
+write("a=1", "a=2", "a=3", "a=4", "a=");
+take();
+say(2, 3, Acknowledgement.Type.RELEASE);
+say(0, 2, Acknowledgement.Type.ACCEPT);
+say(3, 5, Acknowledgement.Type.ACCEPT);
+
+compactPromptly();
+
+assertThat(readAfter(ofSeconds(10))).containsExactly("a=2", "a=3", "a=4", "a=");
+}
+}
+
+private abstract static class Story extends MovedPartitionStory {
+final QueueWorker worker = new QueueWorker("acme.workers");
+
+Story(Blueprint blueprint) {super(blueprint);}
+
+    void compactPromptly() {
         var settings = Map.of(CleanupPolicy.POLICY, "compact", CleanupPolicy.MAX_LAG_MS, "100", CleanupPolicy.DELETE_RETENTION_MS, "100");
         cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), settings, List.of()));
     }
 
-    private void write(String... texts) {
+    void write(String... texts) {
         Stream.of(texts).forEach(text -> orders.produce(text).awaitAcknowledged());
     }
 
-    private List<String> readAfter(Duration wait) {
+    List<String> readAfter(Duration wait) {
         cluster.runFor(wait);
         return orders.readRecords().stream().map(KeyedRecord::text).toList();
     }
 
-    private QueueDesk desk() {
+    QueueDesk desk() {
         return orders.leader().broker().service(QueueDesk.class);
     }
 
-    private QueueStatus order(QueueOrder.Verb verb) {
+    QueueStatus order(QueueOrder.Verb verb) {
         long ticket = cluster.elapsed().toMillis();
         var orderList = List.of(new QueueOrder(orders.id(), verb, 0));
         return requireNonNull(cluster.await(desk().order("acme.workers", ticket, orderList)).get(orders.id()));
     }
 
-    private void take() {
+    void take() {
         var claim = new Claim(List.of(orders.id()), 1000, false, 0);
         desk().claim(worker, claim);
         assertThat(cluster.await(claim.grant()).loans().getFirst().lease().trySend()).isTrue();
     }
 
-    private void say(long from, long to, Acknowledgement.Type type) {
+    void say(long from, long to, Acknowledgement.Type type) {
         var verdicts = List.of(new Acknowledgement(from, to, type));
         assertThat(cluster.await(desk().acknowledge(worker, orders.id(), verdicts))).isEqualTo(QueueResult.OK);
     }
+}
 }

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.simulator.Blueprint;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -22,15 +23,22 @@ abstract class MovedPartitionStory {
     /** That of each batch from {@link SimulatedPartition#fill}. */
     static final int BATCH_BYTES = 565;
 
-    final SimulatedCluster cluster =
-            SimulatedCluster.withNodes(6).journalsPerNode(2).start();
-    final SimulatedPartition orders = cluster.createPartition("acme.orders");
-    final List<SimulatedPartition> others = cluster.createTopic("other.wide", 100, Map.of());
-    final int first = orders.journal();
+    final SimulatedCluster cluster;
+    final SimulatedPartition orders;
+    final List<SimulatedPartition> others;
+    final int first;
     final int second;
     final int third;
 
     MovedPartitionStory() {
+        this(SimulatedCluster.withNodes(6));
+    }
+
+    MovedPartitionStory(Blueprint blueprint) {
+        cluster = blueprint.journalsPerNode(2).start();
+        orders = cluster.createPartition("acme.orders");
+        others = cluster.createTopic("other.wide", 100, Map.of());
+        first = orders.journal();
         cluster.healAndSettle();
         second = journalAwayFrom(List.of(first));
         third = journalAwayFrom(List.of(first, second));

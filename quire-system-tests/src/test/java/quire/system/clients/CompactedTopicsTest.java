@@ -1,5 +1,10 @@
 package quire.system.clients;
 
+import org.apache.kafka.common.header.internals.RecordHeader;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Collections;
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -100,6 +105,65 @@ class CompactedTopicsTest {
             kafka.start();
 
             assertThat(observe(CLUSTER.bootstrap())).containsExactlyElementsOf(observe("127.0.0.1:" + kafka.port(1)));
+        }
+    }
+
+    @Test
+    void noCleanedBatchExceedsItsTopicsLimit() throws Exception {
+        var settings = new TreeMap<>(PROMPT);
+        settings.put("max.message.bytes", "1000");
+        create(CLUSTER.admin(), "narrow", settings);
+        try (var producer = producer(CLUSTER.bootstrap(), "none")) {
+            for (int i = 0; i <= 20; i++) {
+                producer.send(new ProducerRecord<>("narrow", "key" + i % 20, "x".repeat(600))).get();
+            }
+        }
+        try (var consumer = consumer(CLUSTER.bootstrap(), "narrow")) {
+            Await.until("a message is replaced", LIMIT, () -> readToEnd(consumer, 0).size() == 20);
+        }
+
+        assertThat(storedBytes("narrow")).as("with a header for each message").isGreaterThan(20 * (600 + 61));
+    }
+
+    private static long storedBytes(String topic) throws Exception {
+        return CLUSTER.admin().describeLogDirs(List.of(1, 2, 3)).allDescriptions().get().values().stream()
+                .flatMap(folders -> folders.values().stream())
+                .map(folder -> folder.replicaInfos().get(new TopicPartition(topic, 0)))
+                .mapToLong(replica -> replica == null ? 0 : replica.size())
+                .max()
+                .orElseThrow();
+    }
+
+    @Test
+    void theMostAwkwardMessagesSurviveACleaning() throws Exception {
+        String topic = "awkward";
+        create(CLUSTER.admin(), topic, Map.of("max.message.bytes", "" + (8 << 20)));
+        byte[] noise = new byte[3 << 20];
+        new Random(1).nextBytes(noise);
+        List<ProducerRecord<String, String>> records = new ArrayList<>(List.of(
+                new ProducerRecord<>(topic, "replaced", "first"),
+                new ProducerRecord<>(topic, "too large at the default level", Base64.getEncoder().encodeToString(noise).repeat(4)),
+                new ProducerRecord<>(topic, "inflated", "x".repeat(20 << 20)),
+                new ProducerRecord<>(topic, 0, "headers", "", Collections.nCopies(500_000, new RecordHeader("", null))),
+                new ProducerRecord<>(topic, 0, 0L, "earliest", "")));
+        IntStream.range(0, 20_000).forEach(i -> records.add(new ProducerRecord<>(topic, "key" + i, "")));
+        records.add(new ProducerRecord<>(topic, "replaced", "second"));
+        Map<String, Object> tight = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "compression.type", "zstd", "compression.zstd.level", 17, "max.request.size", 30 << 20);
+        try (var producer = new KafkaProducer<>(tight, new StringSerializer(), new StringSerializer())) {
+            for (var sent : records.stream().map(producer::send).toList()) {
+                sent.get();
+            }
+        }
+
+        for (var setting : PROMPT.entrySet()) {
+            alter(CLUSTER.admin(), topic, OpType.SET, setting.getKey(), setting.getValue());
+        }
+
+        try (var consumer = consumer(CLUSTER.bootstrap(), topic)) {
+            Await.until("the first is replaced", LIMIT, () -> readToEnd(consumer, 0).size() < records.size());
+            assertThat(readToEnd(consumer, 0))
+                    .map(read -> Objects.hash(read.key(), read.value(), read.headers().size()))
+                    .isEqualTo(records.stream().skip(1).map(sent -> Objects.hash(sent.key(), sent.value(), sent.headers().toArray().length)).toList());
         }
     }
 
