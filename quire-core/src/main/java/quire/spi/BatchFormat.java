@@ -58,5 +58,6 @@ public interface BatchFormat {
      *
      * @param places picks at least one record, by its place in the source, from 0
      */
-    @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes);
+    @Nullable
+    BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes);
 }

@@ -11,8 +11,10 @@ import java.util.concurrent.Executor;
  * @param keyMapBytes the most memory for a pass's keys, at about 27 bytes each. If there are more, the pass ends sooner.
  * @param queuePatienceMillis how long a queue without a worker still has its unfinished messages spared
  */
-public record CleanerHost(BatchFormat format, Executor worker, int stepBytes, int keyMapBytes, long queuePatienceMillis) {
+public record CleanerHost(
+        BatchFormat format, Executor worker, int stepBytes, int keyMapBytes, long queuePatienceMillis) {
     public static CleanerHost of(BatchFormat format, Executor worker) {
-        return new CleanerHost(format, worker, 256 << 10, 24 << 20, Duration.ofDays(7).toMillis());
+        return new CleanerHost(
+                format, worker, 256 << 10, 24 << 20, Duration.ofDays(7).toMillis());
     }
 }

@@ -1,12 +1,12 @@
 package quire.simulator;
 
-import quire.model.metadata.Versions;
-import quire.model.metadata.Build;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.controller.placement.PoolLayout;
+import quire.model.metadata.Build;
+import quire.model.metadata.Versions;
 import quire.spi.BucketSettings;
 import quire.storage.StoreConfig;
 

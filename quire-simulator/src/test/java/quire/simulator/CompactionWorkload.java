@@ -1,18 +1,24 @@
 package quire.simulator;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import quire.feature.queues.state.QueueState;
+import quire.feature.queues.state.Queues;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
+import quire.partition.JournalState;
 
 /**
  * Turns compaction on and off for the random clients' topics, with short lags and deadlines. {@link CleaningHistory} checks each
  * swap, and this checks that in the end all has been cleaned that is due, and can be read.
  */
 final class CompactionWorkload implements Workload {
+    static final Duration QUEUE_PATIENCE = Duration.ofMinutes(10);
+
     private static final long LONGEST_WAIT_MILLIS = 3000;
 
     private final SimulatedCluster cluster;
@@ -72,12 +78,23 @@ final class CompactionWorkload implements Workload {
     public void audit() {
         for (SimulatedPartition partition : cluster.partitions()) {
             if (enabled && partition.exists() && partition.keepsPromises()) {
-                cluster.awaitNone(() -> uncleaned(partition), () -> {});
+                cluster.awaitNone(() -> uncleaned(partition), () -> {}, timeForQueuesOf(partition));
                 if (partition.history.cleaning.cleanedEnd() > 0) {
                     partition.readRecords();
                 }
             }
         }
+    }
+
+    /** The workers have gone, and whatever they have left is spared until their queues count as abandoned. */
+    private Duration timeForQueuesOf(SimulatedPartition partition) {
+        JournalState state = cluster.bucketWatch().stateAt(partition.leader(), partition.journal());
+        boolean hasJobs = state.machine(Queues.TYPE).of(partition.route().pieceId()).stream()
+                .map(QueueState::row)
+                .anyMatch(row -> row.nextOffset() < partition.history.nextOffset()
+                        || !row.unfinished().isEmpty()
+                        || !row.delays().isEmpty());
+        return hasJobs ? QUEUE_PATIENCE : Duration.ZERO;
     }
 
     private static Optional<String> uncleaned(SimulatedPartition partition) {

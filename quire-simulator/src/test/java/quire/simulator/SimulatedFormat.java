@@ -1,11 +1,11 @@
 package quire.simulator;
 
-import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
@@ -46,7 +46,8 @@ final class SimulatedFormat implements BatchFormat {
     @Override
     public @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes) {
         List<KeyedRecord> all = recordsIn(source.array());
-List<KeyedRecord> records = IntStream.range(0, all.size()).filter(places).mapToObj(all::get).toList();
+        List<KeyedRecord> records =
+                IntStream.range(0, all.size()).filter(places).mapToObj(all::get).toList();
         BatchBytes batch = new Packer(baseOffset, source.leaderEpoch(), records).build();
         return batch.length() <= maxBytes ? batch : null;
     }

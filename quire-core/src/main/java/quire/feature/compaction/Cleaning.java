@@ -1,9 +1,9 @@
 package quire.feature.compaction;
 
-import quire.model.codec.Since;
 import quire.model.TimeMarks;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.entry.Payload;
 
 /**
@@ -13,7 +13,12 @@ import quire.model.entry.Payload;
  * @param cleaned by when they were first cleaned, from which a tombstone's time is counted
  * @param lastTombstone see {@link Payload.SwapInCopies}, for this and the rest
  */
-public record Cleaning(TimeMarks written, TimeMarks cleaned, long lastTombstone, @Since(2) long leftoversFrom, @Since(2) long leftoversTo) {
+public record Cleaning(
+        TimeMarks written,
+        TimeMarks cleaned,
+        long lastTombstone,
+        @Since(2) long leftoversFrom,
+        @Since(2) long leftoversTo) {
     static final long NO_TOMBSTONE = -1;
     static final Cleaning NONE = new Cleaning(TimeMarks.NONE, TimeMarks.NONE, NO_TOMBSTONE, 0, 0);
 
@@ -21,15 +26,26 @@ public record Cleaning(TimeMarks written, TimeMarks cleaned, long lastTombstone,
         return new Cleaning(
                 swap.written(),
                 cleaned.from(swap.tombstonesFrom()).with(swap.copies().getLast().endOffset(), nowMillis),
-                swap.lastTombstone(), swap.leftoversFrom(), swap.leftoversTo());
+                swap.lastTombstone(),
+                swap.leftoversFrom(),
+                swap.leftoversTo());
     }
 
     Cleaning withClockAhead(long millis) {
-        return new Cleaning(written.withClockAhead(millis), cleaned.withClockAhead(millis), lastTombstone, leftoversFrom, leftoversTo);
+        return new Cleaning(
+                written.withClockAhead(millis),
+                cleaned.withClockAhead(millis),
+                lastTombstone,
+                leftoversFrom,
+                leftoversTo);
     }
 
     void write(ByteWriter out) {
-        out.struct(written, TimeMarks::write).struct(cleaned, TimeMarks::write).int64(lastTombstone).int64(leftoversFrom).int64(leftoversTo);
+        out.struct(written, TimeMarks::write)
+                .struct(cleaned, TimeMarks::write)
+                .int64(lastTombstone)
+                .int64(leftoversFrom)
+                .int64(leftoversTo);
     }
 
     static Cleaning read(ByteReader in) {

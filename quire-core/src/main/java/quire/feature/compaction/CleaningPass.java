@@ -1,15 +1,15 @@
 package quire.feature.compaction;
 
-import quire.feature.queues.QueueAttendance;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import quire.feature.queues.QueueAttendance;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.entry.Aborts;
@@ -138,7 +138,8 @@ final class CleaningPass {
     private CompletableFuture<Void> clean(PieceSnapshot.Cleanable cleanable) {
         var scan = new KeyScan(before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest);
         long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
-        var survivors = new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo());
+        var survivors =
+                new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo());
         return recallLeftovers(survivors).thenCompose(_ -> scanKeys(scan)).thenCompose(_ -> copy(scan, survivors));
     }
 
@@ -149,7 +150,8 @@ final class CleaningPass {
                 SCANNED_STEPS_PER_READ * host.stepBytes(),
                 (batches, from, _) -> {
                     rereadBytes += sizeOf(batches);
-                    return CompletableFuture.runAsync(() -> survivors.recallKeys(batches, from, host.format()), host.worker());
+                    return CompletableFuture.runAsync(
+                            () -> survivors.recallKeys(batches, from, host.format()), host.worker());
                 });
     }
 
@@ -179,7 +181,8 @@ final class CleaningPass {
                     // This node's catalog may lack a change that has been confirmed, and no ping shows that it doesn't.
                     require(isCurrent && isStillAllowed(), "its topic's policy is in doubt");
                     require(
-                            !writer.copies().isEmpty() && writer.copies().getLast().endOffset() == end,
+                            !writer.copies().isEmpty()
+                                    && writer.copies().getLast().endOffset() == end,
                             "its messages have gone meanwhile");
                     return swapIn(new Payload.SwapInCopies(
                             journal.id(),

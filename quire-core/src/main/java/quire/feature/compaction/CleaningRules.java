@@ -78,7 +78,8 @@ record CleaningRules(CleanupPolicy policy) {
         if (partition.firstLeftover() == Long.MAX_VALUE) {
             return NEVER;
         }
-        long lastCleaned = partition.cleaning().cleaned().millisOf(partition.piece().cleanedEnd() - 1, NEVER);
+        long lastCleaned =
+                partition.cleaning().cleaned().millisOf(partition.piece().cleanedEnd() - 1, NEVER);
         return after(lastCleaned, Math.min(policy.maxLagMillis(), policy.segmentMillis()));
     }
 

@@ -1,11 +1,10 @@
 package quire.feature.compaction;
 
-import quire.spi.CleanerHost;
-import java.util.function.IntPredicate;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.PieceIds;
 import quire.model.entry.Aborts;
@@ -15,6 +14,7 @@ import quire.model.entry.Marker;
 import quire.model.entry.Payload;
 import quire.spi.BatchFormat;
 import quire.spi.BatchFormat.Records;
+import quire.spi.CleanerHost;
 
 /**
  * A pass's second half. It packs the surviving records into the entries of cleaned copies.
@@ -154,7 +154,8 @@ final class CopyWriter {
             addApart(source, kept, first, middle, entries);
             addApart(source, kept, middle, to, entries);
         } else {
-            throw new IllegalStateException("compressed anew, a message of the batch at offset %d is too large to store".formatted(source.baseOffset()));
+            throw new IllegalStateException("compressed anew, a message of the batch at offset %d is too large to store"
+                    .formatted(source.baseOffset()));
         }
     }
 

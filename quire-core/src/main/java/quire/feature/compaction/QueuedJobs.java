@@ -93,14 +93,18 @@ final class QueuedJobs {
 
     /** Not if a queue that needs earlier messages has since been started or reset, or is about to be, or has got a worker back. */
     boolean isStillCompleteBefore(long endOffset) {
-        for (long at = journal.replica().state().position(); at < journal.replica().end(); at++) {
+        for (long at = journal.replica().state().position();
+                at < journal.replica().end();
+                at++) {
             if (journal.replica().entry(at).payload() instanceof QueueEntry.StartQueue start
                     && start.pieceId() == pieceId
                     && start.startOffset() < endOffset) {
                 return false;
             }
         }
-        return new QueuedJobs(journal, pieceId).spared.stream()
-                .allMatch(now -> now.firstOffset() >= endOffset || spared.stream().anyMatch(now::isSameAs));
+        return new QueuedJobs(journal, pieceId)
+                .spared.stream()
+                        .allMatch(now -> now.firstOffset() >= endOffset
+                                || spared.stream().anyMatch(now::isSameAs));
     }
 }

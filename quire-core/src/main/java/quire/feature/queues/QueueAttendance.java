@@ -10,11 +10,14 @@ public final class QueueAttendance {
 
     /** Only on the leader, and from cluster version 2 on. */
     public static void noteUnattended(NodeContext node, int journal, long pieceId, long patienceMillis) {
-        if (node.part(journal, JournalQueues.class) instanceof JournalQueues part && part.led() instanceof LedQueues led) {
+        if (node.part(journal, JournalQueues.class) instanceof JournalQueues part
+                && part.led() instanceof LedQueues led) {
             for (QueueState queue : led.committed().of(pieceId)) {
                 if (!queue.isUnattended()
                         && !(led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.hasWorkers())) {
-                    led.log().appendControl(new QueueEntry.NoteUnattended(pieceId, queue.group(), led.nowMillis() + patienceMillis));
+                    led.log()
+                            .appendControl(new QueueEntry.NoteUnattended(
+                                    pieceId, queue.group(), led.nowMillis() + patienceMillis));
                 }
             }
         }

@@ -72,7 +72,12 @@ final class HistoryTrimBatch {
 
     private void ask(Partition open, SealedPiece row, long offset, RetentionLimits limits) {
         var query = new TrimQuery(
-                PieceIds.partitionOf(open.id()), row.number(), row.endOffset(), offset, limits.ageMillis(), limits.bytes());
+                PieceIds.partitionOf(open.id()),
+                row.number(),
+                row.endOffset(),
+                offset,
+                limits.ageMillis(),
+                limits.bytes());
         queries.computeIfAbsent(row.journal(), _ -> new ArrayList<>()).add(query);
     }
 

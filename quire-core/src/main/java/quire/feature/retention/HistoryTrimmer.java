@@ -68,7 +68,9 @@ final class HistoryTrimmer {
                 && catalog.topicOfPartition(open.id()) instanceof Topic topic)) {
             return null;
         }
-        if (!query.isForRetention() && location.startOffset() == row.startOffset() && location.bytesLeft() == row.retainedBytes()) {
+        if (!query.isForRetention()
+                && location.startOffset() == row.startOffset()
+                && location.bytesLeft() == row.retainedBytes()) {
             return null;
         }
         long laterBytes = open.retainedBytes() + open.piece().bytesAfter(row.number());

@@ -1,6 +1,5 @@
 package quire.model.entry;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.OffsetGaps;
 import quire.model.PieceIds;
@@ -8,6 +7,7 @@ import quire.model.TimeMarks;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 import quire.model.metadata.MetadataPosition;
 
 /** What a journal entry says. In a journal, each piece of a partition is a partition with {@linkplain PieceIds its own id}. */
@@ -162,8 +162,8 @@ public sealed interface Payload
             TimeMarks written,
             long tombstonesFrom,
             long lastTombstone,
- @Since(2) long leftoversFrom,
- @Since(2) long leftoversTo)
+            @Since(2) long leftoversFrom,
+            @Since(2) long leftoversTo)
             implements Payload {
         void write(ByteWriter out) {
             out.int32(journal)
@@ -174,7 +174,9 @@ public sealed interface Payload
                     .structs(remainders, SealedPiece::write)
                     .struct(written, TimeMarks::write)
                     .int64(tombstonesFrom)
-                    .int64(lastTombstone).int64(leftoversFrom).int64(leftoversTo);
+                    .int64(lastTombstone)
+                    .int64(leftoversFrom)
+                    .int64(leftoversTo);
         }
 
         static SwapInCopies read(ByteReader in) {
@@ -185,7 +187,9 @@ public sealed interface Payload
                     in.struct(OffsetGaps::read),
                     in.structs(Trim::read),
                     in.structs(SealedPiece::read),
-                    in.struct(TimeMarks::read), in.int64(), in.int64(),
+                    in.struct(TimeMarks::read),
+                    in.int64(),
+                    in.int64(),
                     in.int64(),
                     in.int64());
         }

@@ -1,8 +1,8 @@
 package quire.kafka.batch;
 
-import org.apache.kafka.common.compress.Compression;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.kafka.common.compress.Compression;
 import quire.model.entry.BatchBytes;
 import quire.spi.BatchFormat;
 

@@ -1,11 +1,11 @@
 package quire.kafka.batch;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.compress.Compression;
-import java.util.function.IntPredicate;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 import quire.spi.BatchFormat;
 
@@ -26,10 +26,13 @@ public final class KafkaBatchFormat implements BatchFormat {
     public @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes) {
         CompressionType codec = BatchRewriter.codecOf(source);
         BatchBytes usual = select(source, places, baseOffset, maxBytes, Decompressors.of(codec));
-        return usual == null && TIGHT.get(codec) instanceof Compression tight ? select(source, places, baseOffset, maxBytes, tight) : usual;
+        return usual == null && TIGHT.get(codec) instanceof Compression tight
+                ? select(source, places, baseOffset, maxBytes, tight)
+                : usual;
     }
 
-    private static @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes, Compression compression) {
+    private static @Nullable BatchBytes select(
+            BatchBytes source, IntPredicate places, long baseOffset, int maxBytes, Compression compression) {
         try (var records = new StoredRecords(source);
                 var kept = new CleanedBatchBuilder(source, compression, baseOffset, source.baseTimestamp(), maxBytes)) {
             for (int place = 0; records.next(); place++) {

@@ -1,8 +1,5 @@
 package quire.simulator.scenarios;
 
-import org.junit.jupiter.api.Nested;
-import quire.simulator.SimulatedCluster;
-import quire.simulator.Blueprint;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -13,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
@@ -23,146 +21,166 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
+import quire.simulator.Blueprint;
 import quire.simulator.KeyedRecord;
+import quire.simulator.SimulatedCluster;
 
 /** The simulator's cleaners wait ten minutes for a worker, not a week. */
 class CompactedQueueTest {
-@Nested
-class Finalised extends Story {
-Finalised() {super(SimulatedCluster.withNodes(6));}
+    @Nested
+    class Finalised extends Story {
+        Finalised() {
+            super(SimulatedCluster.withNodes(6));
+        }
 
-    @Test
-    void anUnfinishedJobStaysWithItsTombstoneWhileThoseAroundItGo() {
-        order(QueueOrder.Verb.START);
-        write("a=1", "b=1", "b=2", "a=", "c=1", "c=", "b=3");
-        take();
-        say(0, 1, Acknowledgement.Type.RELEASE);
-        say(1, 7, Acknowledgement.Type.ACCEPT);
+        @Test
+        void anUnfinishedJobStaysWithItsTombstoneWhileThoseAroundItGo() {
+            order(QueueOrder.Verb.START);
+            write("a=1", "b=1", "b=2", "a=", "c=1", "c=", "b=3");
+            take();
+            say(0, 1, Acknowledgement.Type.RELEASE);
+            say(1, 7, Acknowledgement.Type.ACCEPT);
 
-        compactPromptly();
-        assertThat(readAfter(ofSeconds(10))).containsExactly("a=1", "a=", "b=3");
+            compactPromptly();
+            assertThat(readAfter(ofSeconds(10))).containsExactly("a=1", "a=", "b=3");
 
-        desk().leave(worker);
-        orders.moveTo(second);
-        assertThat(readAfter(ofSeconds(10))).containsExactly("a=1", "a=", "b=3");
-        order(QueueOrder.Verb.DROP);
-        assertThat(readAfter(ofSeconds(10))).containsExactly("b=3");
+            desk().leave(worker);
+            orders.moveTo(second);
+            assertThat(readAfter(ofSeconds(10))).containsExactly("a=1", "a=", "b=3");
+            order(QueueOrder.Verb.DROP);
+            assertThat(readAfter(ofSeconds(10))).containsExactly("b=3");
+        }
+
+        @Test
+        void jobsThatNoWorkerHasSeenStayUntilTheyAreFinished() {
+            order(QueueOrder.Verb.START);
+            write("a=1", "a=2", "a=3");
+            compactPromptly();
+            assertThat(readAfter(ofSeconds(10))).hasSize(3);
+
+            take();
+            say(0, 3, Acknowledgement.Type.ACCEPT);
+
+            assertThat(readAfter(ofSeconds(10))).containsExactly("a=3");
+        }
+
+        @Test
+        void moreLeftoversThanOnePassHasRoomForAllGoInTheEnd() {
+            order(QueueOrder.Verb.START);
+            write(IntStream.range(0, 600)
+                    .mapToObj(i -> "key" + i % 300 + (i < 300 ? "=1" : "="))
+                    .toArray(String[]::new));
+            take();
+            say(0, 600, Acknowledgement.Type.RELEASE);
+            compactPromptly();
+            assertThat(readAfter(ofSeconds(30))).hasSize(600);
+
+            order(QueueOrder.Verb.DROP);
+
+            assertThat(readAfter(ofSeconds(90))).containsExactly("key299=");
+        }
+
+        @Test
+        void aQueueThatStartsDuringAPassLosesNothingToIt() {
+            write(IntStream.range(0, 20)
+                    .mapToObj(i -> "key" + i % 10 + "=" + "x".repeat(9000))
+                    .toArray(String[]::new));
+            cluster.runFor(ofSeconds(1));
+            compactPromptly();
+            cluster.runUntil(this::isWritingACopy, ofSeconds(5));
+
+            order(QueueOrder.Verb.START);
+
+            assertThat(readAfter(ofSeconds(10))).hasSize(20);
+        }
+
+        @Test
+        void anAbandonedQueuesJobsExpireButOnlyLongAfterItsLastWorker() {
+            order(QueueOrder.Verb.START);
+            write("a=1", "a=2", "b=1", "a=3");
+            compactPromptly();
+            cluster.runFor(ofMinutes(2));
+            take();
+            desk().leave(worker);
+            cluster.runFor(ofMinutes(5));
+            orders.moveTo(second);
+            assertThat(readAfter(ofMinutes(4))).hasSize(4);
+
+            assertThat(readAfter(ofMinutes(2))).containsExactly("b=1", "a=3");
+            assertThat(order(QueueOrder.Verb.DESCRIBE).totals().expired()).isEqualTo(2);
+        }
     }
 
-    @Test
-    void jobsThatNoWorkerHasSeenStayUntilTheyAreFinished() {
-        order(QueueOrder.Verb.START);
-        write("a=1", "a=2", "a=3");
-        compactPromptly();
-        assertThat(readAfter(ofSeconds(10))).hasSize(3);
+    @Nested
+    class WhileAnOlderBuildMayLead extends Story {
+        WhileAnOlderBuildMayLead() {
+            super(SimulatedCluster.withNodes(6).unfinalised());
+        }
 
-        take();
-        say(0, 3, Acknowledgement.Type.ACCEPT);
+        @Test
+        void aPassEndsAtTheFirstUnfinishedJob() {
+            order(QueueOrder.Verb.START);
+            write("a=1", "a=2", "a=3", "a=4", "a=");
+            take();
+            say(2, 3, Acknowledgement.Type.RELEASE);
+            say(0, 2, Acknowledgement.Type.ACCEPT);
+            say(3, 5, Acknowledgement.Type.ACCEPT);
 
-        assertThat(readAfter(ofSeconds(10))).containsExactly("a=3");
+            compactPromptly();
+
+            assertThat(readAfter(ofSeconds(10))).containsExactly("a=2", "a=3", "a=4", "a=");
+        }
     }
 
-    @Test
-    void moreLeftoversThanOnePassHasRoomForAllGoInTheEnd() {
-        order(QueueOrder.Verb.START);
-        write(IntStream.range(0, 600).mapToObj(i -> "key" + i % 300 + (i < 300 ? "=1" : "=")).toArray(String[]::new));
-        take();
-        say(0, 600, Acknowledgement.Type.RELEASE);
-        compactPromptly();
-        assertThat(readAfter(ofSeconds(30))).hasSize(600);
+    private abstract static class Story extends MovedPartitionStory {
+        final QueueWorker worker = new QueueWorker("acme.workers");
 
-        order(QueueOrder.Verb.DROP);
+        Story(Blueprint blueprint) {
+            super(blueprint);
+        }
 
-        assertThat(readAfter(ofSeconds(90))).containsExactly("key299=");
+        void compactPromptly() {
+            var settings = Map.of(
+                    CleanupPolicy.POLICY,
+                    "compact",
+                    CleanupPolicy.MAX_LAG_MS,
+                    "100",
+                    CleanupPolicy.DELETE_RETENTION_MS,
+                    "100");
+            cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), settings, List.of()));
+        }
+
+        void write(String... texts) {
+            Stream.of(texts).forEach(text -> orders.produce(text).awaitAcknowledged());
+        }
+
+        List<String> readAfter(Duration wait) {
+            cluster.runFor(wait);
+            return orders.readRecords().stream().map(KeyedRecord::text).toList();
+        }
+
+        QueueDesk desk() {
+            return orders.leader().broker().service(QueueDesk.class);
+        }
+
+        QueueStatus order(QueueOrder.Verb verb) {
+            long ticket = cluster.elapsed().toMillis();
+            var orderList = List.of(new QueueOrder(orders.id(), verb, 0));
+            return requireNonNull(cluster.await(desk().order("acme.workers", ticket, orderList))
+                    .get(orders.id()));
+        }
+
+        void take() {
+            var claim = new Claim(List.of(orders.id()), 1000, false, 0);
+            desk().claim(worker, claim);
+            assertThat(cluster.await(claim.grant()).loans().getFirst().lease().trySend())
+                    .isTrue();
+        }
+
+        void say(long from, long to, Acknowledgement.Type type) {
+            var verdicts = List.of(new Acknowledgement(from, to, type));
+            assertThat(cluster.await(desk().acknowledge(worker, orders.id(), verdicts)))
+                    .isEqualTo(QueueResult.OK);
+        }
     }
-
-    @Test
-    void aQueueThatStartsDuringAPassLosesNothingToIt() {
-        write(IntStream.range(0, 20).mapToObj(i -> "key" + i % 10 + "=" + "x".repeat(9000)).toArray(String[]::new));
-        cluster.runFor(ofSeconds(1));
-        compactPromptly();
-        cluster.runUntil(this::isWritingACopy, ofSeconds(5));
-
-        order(QueueOrder.Verb.START);
-
-        assertThat(readAfter(ofSeconds(10))).hasSize(20);
-    }
-
-    @Test
-    void anAbandonedQueuesJobsExpireButOnlyLongAfterItsLastWorker() {
-        order(QueueOrder.Verb.START);
-        write("a=1", "a=2", "b=1", "a=3");
-        compactPromptly();
-        cluster.runFor(ofMinutes(2));
-        take();
-        desk().leave(worker);
-        cluster.runFor(ofMinutes(5));
-        orders.moveTo(second);
-        assertThat(readAfter(ofMinutes(4))).hasSize(4);
-
-        assertThat(readAfter(ofMinutes(2))).containsExactly("b=1", "a=3");
-        assertThat(order(QueueOrder.Verb.DESCRIBE).totals().expired()).isEqualTo(2);
-    }
-
-}
-
-@Nested
-class WhileAnOlderBuildMayLead extends Story {
-WhileAnOlderBuildMayLead() {super(SimulatedCluster.withNodes(6).unfinalised());}
-
-@Test
-void aPassEndsAtTheFirstUnfinishedJob() {
-order(QueueOrder.Verb.START);
-write("a=1", "a=2", "a=3", "a=4", "a=");
-take();
-say(2, 3, Acknowledgement.Type.RELEASE);
-say(0, 2, Acknowledgement.Type.ACCEPT);
-say(3, 5, Acknowledgement.Type.ACCEPT);
-
-compactPromptly();
-
-assertThat(readAfter(ofSeconds(10))).containsExactly("a=2", "a=3", "a=4", "a=");
-}
-}
-
-private abstract static class Story extends MovedPartitionStory {
-final QueueWorker worker = new QueueWorker("acme.workers");
-
-Story(Blueprint blueprint) {super(blueprint);}
-
-    void compactPromptly() {
-        var settings = Map.of(CleanupPolicy.POLICY, "compact", CleanupPolicy.MAX_LAG_MS, "100", CleanupPolicy.DELETE_RETENTION_MS, "100");
-        cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), settings, List.of()));
-    }
-
-    void write(String... texts) {
-        Stream.of(texts).forEach(text -> orders.produce(text).awaitAcknowledged());
-    }
-
-    List<String> readAfter(Duration wait) {
-        cluster.runFor(wait);
-        return orders.readRecords().stream().map(KeyedRecord::text).toList();
-    }
-
-    QueueDesk desk() {
-        return orders.leader().broker().service(QueueDesk.class);
-    }
-
-    QueueStatus order(QueueOrder.Verb verb) {
-        long ticket = cluster.elapsed().toMillis();
-        var orderList = List.of(new QueueOrder(orders.id(), verb, 0));
-        return requireNonNull(cluster.await(desk().order("acme.workers", ticket, orderList)).get(orders.id()));
-    }
-
-    void take() {
-        var claim = new Claim(List.of(orders.id()), 1000, false, 0);
-        desk().claim(worker, claim);
-        assertThat(cluster.await(claim.grant()).loans().getFirst().lease().trySend()).isTrue();
-    }
-
-    void say(long from, long to, Acknowledgement.Type type) {
-        var verdicts = List.of(new Acknowledgement(from, to, type));
-        assertThat(cluster.await(desk().acknowledge(worker, orders.id(), verdicts))).isEqualTo(QueueResult.OK);
-    }
-}
 }

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import java.util.stream.IntStream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.ReplicaStatus;
@@ -147,7 +147,9 @@ class CompactionTest extends MovedPartitionStory {
 
     @Test
     void messagesThatAreDeletedDuringACleaningAreNoLongerCounted() {
-        write(IntStream.range(0, 10).mapToObj(i -> "key" + i + "=" + "x".repeat(9000)).toArray(String[]::new));
+        write(IntStream.range(0, 10)
+                .mapToObj(i -> "key" + i + "=" + "x".repeat(9000))
+                .toArray(String[]::new));
         cluster.runFor(ofSeconds(1));
         compactPromptly();
         cluster.runUntil(this::isWritingACopy, ofSeconds(5));
@@ -157,7 +159,9 @@ class CompactionTest extends MovedPartitionStory {
         cluster.runFor(ofSeconds(5));
 
         assertThat(earlierPieces()).hasSize(1);
-        assertThat(led().retainedBytes(orders.id())).isLessThan(10_000).isEqualTo(most(first, ReplicaStatus::retainedBytes));
+        assertThat(led().retainedBytes(orders.id()))
+                .isLessThan(10_000)
+                .isEqualTo(most(first, ReplicaStatus::retainedBytes));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.simulator.Blueprint;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import quire.feature.retention.TrimMessage;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalRow;
+import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;

@@ -1,24 +1,23 @@
 package quire.system.clients;
 
-import org.apache.kafka.common.header.internals.RecordHeader;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Collections;
-import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -35,6 +34,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -115,11 +115,13 @@ class CompactedTopicsTest {
         create(CLUSTER.admin(), "narrow", settings);
         try (var producer = producer(CLUSTER.bootstrap(), "none")) {
             for (int i = 0; i <= 20; i++) {
-                producer.send(new ProducerRecord<>("narrow", "key" + i % 20, "x".repeat(600))).get();
+                producer.send(new ProducerRecord<>("narrow", "key" + i % 20, "x".repeat(600)))
+                        .get();
             }
         }
         try (var consumer = consumer(CLUSTER.bootstrap(), "narrow")) {
-            Await.until("a message is replaced", LIMIT, () -> readToEnd(consumer, 0).size() == 20);
+            Await.until(
+                    "a message is replaced", LIMIT, () -> readToEnd(consumer, 0).size() == 20);
         }
 
         assertThat(storedBytes("narrow")).as("with a header for each message").isGreaterThan(20 * (600 + 61));
@@ -142,13 +144,24 @@ class CompactedTopicsTest {
         new Random(1).nextBytes(noise);
         List<ProducerRecord<String, String>> records = new ArrayList<>(List.of(
                 new ProducerRecord<>(topic, "replaced", "first"),
-                new ProducerRecord<>(topic, "too large at the default level", Base64.getEncoder().encodeToString(noise).repeat(4)),
+                new ProducerRecord<>(
+                        topic,
+                        "too large at the default level",
+                        Base64.getEncoder().encodeToString(noise).repeat(4)),
                 new ProducerRecord<>(topic, "inflated", "x".repeat(20 << 20)),
                 new ProducerRecord<>(topic, 0, "headers", "", Collections.nCopies(500_000, new RecordHeader("", null))),
                 new ProducerRecord<>(topic, 0, 0L, "earliest", "")));
         IntStream.range(0, 20_000).forEach(i -> records.add(new ProducerRecord<>(topic, "key" + i, "")));
         records.add(new ProducerRecord<>(topic, "replaced", "second"));
-        Map<String, Object> tight = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "compression.type", "zstd", "compression.zstd.level", 17, "max.request.size", 30 << 20);
+        Map<String, Object> tight = Map.of(
+                "bootstrap.servers",
+                CLUSTER.bootstrap(),
+                "compression.type",
+                "zstd",
+                "compression.zstd.level",
+                17,
+                "max.request.size",
+                30 << 20);
         try (var producer = new KafkaProducer<>(tight, new StringSerializer(), new StringSerializer())) {
             for (var sent : records.stream().map(producer::send).toList()) {
                 sent.get();
@@ -160,10 +173,16 @@ class CompactedTopicsTest {
         }
 
         try (var consumer = consumer(CLUSTER.bootstrap(), topic)) {
-            Await.until("the first is replaced", LIMIT, () -> readToEnd(consumer, 0).size() < records.size());
+            Await.until(
+                    "the first is replaced", LIMIT, () -> readToEnd(consumer, 0).size() < records.size());
             assertThat(readToEnd(consumer, 0))
-                    .map(read -> Objects.hash(read.key(), read.value(), read.headers().size()))
-                    .isEqualTo(records.stream().skip(1).map(sent -> Objects.hash(sent.key(), sent.value(), sent.headers().toArray().length)).toList());
+                    .map(read -> Objects.hash(
+                            read.key(), read.value(), read.headers().size()))
+                    .isEqualTo(records.stream()
+                            .skip(1)
+                            .map(sent -> Objects.hash(
+                                    sent.key(), sent.value(), sent.headers().toArray().length))
+                            .toList());
         }
     }
 

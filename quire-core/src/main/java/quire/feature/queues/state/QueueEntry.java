@@ -1,8 +1,8 @@
 package quire.feature.queues.state;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 import quire.model.entry.FeaturePayload;
 
 /**
@@ -45,7 +45,8 @@ public sealed interface QueueEntry extends FeaturePayload {
 
     /** If that cleaned copy has just been swapped in, so many unfinished messages have expired. */
     @Since(2)
-    record CountCleaned(long pieceId, String group, long generation, int copyNumber, long count) implements QueueEntry {}
+    record CountCleaned(long pieceId, String group, long generation, int copyNumber, long count)
+            implements QueueEntry {}
 
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
             .add(
@@ -70,7 +71,11 @@ public sealed interface QueueEntry extends FeaturePayload {
             .add(
                     143,
                     CountCleaned.class,
-                    (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.generation()).int32(m.copyNumber()).int64(m.count()),
+                    (m, out) -> out.int64(m.pieceId())
+                            .string(m.group())
+                            .int64(m.generation())
+                            .int32(m.copyNumber())
+                            .int64(m.count()),
                     in -> new CountCleaned(in.int64(), in.string(), in.int64(), in.int32(), in.int64()))
             .add(
                     130,

@@ -1,9 +1,9 @@
 package quire.feature.queues.state;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 
 /**
  * One queue, as it is written in checkpoints and handoffs.
@@ -43,7 +43,15 @@ public record QueueRow(
                 .map(each -> new Range(
                         each.from(), Math.min(end, each.to()), each.fate(), each.deliveries(), each.dueMillis()))
                 .toList();
-        return new QueueRow(group, generation, ticket, Math.min(end, nextOffset), ranges, delays.before(end), totals, sparedUntilMillis);
+        return new QueueRow(
+                group,
+                generation,
+                ticket,
+                Math.min(end, nextOffset),
+                ranges,
+                delays.before(end),
+                totals,
+                sparedUntilMillis);
     }
 
     void write(ByteWriter out) {
@@ -53,7 +61,8 @@ public record QueueRow(
                 .int64(nextOffset)
                 .structs(unfinished, Range::write)
                 .struct(delays, Delays::write)
-                .struct(totals, Totals::write).int64(sparedUntilMillis);
+                .struct(totals, Totals::write)
+                .int64(sparedUntilMillis);
     }
 
     static QueueRow read(ByteReader in) {
@@ -64,6 +73,7 @@ public record QueueRow(
                 in.int64(),
                 in.structs(Range::read),
                 in.struct(Delays::read),
-                in.struct(Totals::read), in.int64());
+                in.struct(Totals::read),
+                in.int64());
     }
 }

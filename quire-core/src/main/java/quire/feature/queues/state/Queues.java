@@ -1,6 +1,5 @@
 package quire.feature.queues.state;
 
-import quire.model.entry.SealedPiece;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.Entry;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.Topic;
 import quire.spi.JournalStateMachine;
 import quire.spi.JournalStateMachine.Arrival;
