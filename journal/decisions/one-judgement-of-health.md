@@ -59,3 +59,8 @@ That memory also replaced the list of heavy partitions that had been tried elsew
 - Without any excuse for a node that carries over 1.25 shares, the neighbours of demoted nodes were relieved too. Excusing it while the load was new excused a narrow link for ever. It now gets four times as long.
 - Demotion used to bring the second step, which gave the node's hot journals new preferred leaders. Evening them out on its return left a neighbour leading only journals that a straggler followed, and so no load at all.
 - When five stragglers are demoted under steady load, the model's balancer makes 8 more moves in the next 500 s, against 1 if they are only relieved. We didn't find out why. The test of that case doesn't limit moves.
+
+## Counting the code
+
+Six commits built the judgement and removed the old rules: 3bf1e8c7, 7ec9f8e5, 93a6c8b7, 81a18033, 30d51dbe and 0c65f774. By `git show --numstat`, over `src/main/java` of the core, Kafka, node and command-line modules,
+they add 1,682 lines and delete 1,039, comments and imports included. That is 643 more, so the goal of less health code was missed.

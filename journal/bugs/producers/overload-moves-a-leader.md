@@ -31,3 +31,6 @@ Every path by which a running leader can change:
 
 **A mistake.** At first such a leader was only `slow_writes`, and so kept its pinned hot journals. In a random schedule, flushes of 830 ms then stalled a partition that was moving in for over 10 s.
 Flushes that stay far longer than every other node's now count as `stalled_disk` too (`NodeHealthTest.aVerySlowDisk…`).
+
+That was schedule 28060, which passes on its own build with that one change. It also showed partitions moving into the kept journal after the demotion, since that alone still had three copies in sync.
+A journal whose leader holds up commits now takes none (`NodeHealthTest.noPartitionMovesInto…`).

@@ -60,6 +60,12 @@ public interface Host extends Network {
     /** Whether the process is so new that much of its code has yet to be compiled. */
     boolean isWarmingUp();
 
+    /** The longest that want of CPU has lately held up the engine between two ticks; 0 if it isn't known. */
+    long cpuWaitMicros();
+
+    /** Rises by what the front end sends. */
+    long bytesSentToClients();
+
     Build build();
 
     /** The highest that {@link #saveClusterVersion} was given on this disk, or 0. */

@@ -173,7 +173,10 @@ final class ActiveController {
                 }
                 detector.answered(node, pong.stopping(), pong.version(), state);
                 registrar.explainIfStale(node);
-                health.report(node, pong.report(), pong.vitals());
+                // Loading makes it slow, which harms nobody until it leads.
+                if (!pong.loading() || FailureDetector.leadsAny(node, state.topology())) {
+                    health.report(node, pong.report(), pong.vitals());
+                }
                 mover.noteRoom(node.id(), pong.report().hasRoom());
                 planner.report(node.id(), pong.report());
                 topicNames.nodeHas(node.id(), pong.version());

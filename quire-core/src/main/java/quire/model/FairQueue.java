@@ -99,6 +99,11 @@ public final class FairQueue<T> {
         return firstWhoseNext(mayGo) instanceof Line<T> line ? take(line) : null;
     }
 
+    /** Whether any tenant's next piece of work matches. */
+    public boolean isAnyNext(Predicate<T> matches) {
+        return firstWhoseNext(matches) != null;
+    }
+
     /** Null if the tenant has nothing waiting. */
     @Nullable
     public T nextOf(String tenant) {

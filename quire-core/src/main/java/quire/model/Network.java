@@ -10,4 +10,9 @@ public interface Network {
     default void reply(Member caller, Message message) {
         send(caller.node(), message);
     }
+
+    /** Whether messages to the node wait behind many others, which are getting through. Its silence then says nothing about it. */
+    default boolean isLinkFull(int node) {
+        return false;
+    }
 }

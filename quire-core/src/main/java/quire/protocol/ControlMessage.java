@@ -52,7 +52,7 @@ public sealed interface ControlMessage extends Message {
      * The answer to a {@link Ping}.
      *
      * @param version of the node's metadata
-     * @param loading whether its first metadata has arrived, and is still being decoded
+     * @param loading whether its first metadata has arrived, and it is still decoding that or going through its replicas' partitions
      */
     record Pong(boolean stopping, long version, NodeReport report, Vitals vitals, boolean loading)
             implements ControlMessage, ToController {}

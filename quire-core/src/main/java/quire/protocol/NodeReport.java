@@ -59,6 +59,15 @@ public record NodeReport(
             return new Load(journal, otherCostPerSecond, retainedBytes, hot, cooled, rate);
         }
 
+        public Load withCostsTimes(double factor) {
+            List<HotPartition> scaled = hot.stream()
+                    .map(one -> new HotPartition(
+                            one.partitionId, one.piece, one.pieces, Math.round(factor * one.costPerSecond)))
+                    .toList();
+            return new Load(
+                    journal, Math.round(factor * otherCostPerSecond), retainedBytes, scaled, cooled, bytesPerSecond);
+        }
+
         public long costPerSecond() {
             return otherCostPerSecond
                     + hot.stream().mapToLong(HotPartition::costPerSecond).sum();

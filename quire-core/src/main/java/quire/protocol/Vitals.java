@@ -3,6 +3,7 @@ package quire.protocol;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.metadata.NodeCondition;
 import quire.protocol.NodeReport.Delay;
 
@@ -17,6 +18,8 @@ import quire.protocol.NodeReport.Delay;
  * @param faults what it knows to be wrong with itself
  * @param carriedBytes rises by what it writes to its log, sends on as a leader, and reads for consumers that are behind
  * @param isWarmingUp whether its process is so new that it must be expected to be slow
+ * @param fullLinks the nodes to which it has more to send than gets through, though much does
+ * @param cpuWaitMicros the longest that want of CPU has lately held up its engine between two ticks
  */
 public record Vitals(
         List<Echoes> echoes,
@@ -26,7 +29,9 @@ public record Vitals(
         long readMicros,
         List<NodeCondition> faults,
         long carriedBytes,
-        boolean isWarmingUp) {
+        boolean isWarmingUp,
+        @Since(2) List<Integer> fullLinks,
+        @Since(2) long cpuWaitMicros) {
 
     /**
      * @param micros their round trips, in all
@@ -55,7 +60,9 @@ public record Vitals(
                 .int64(readMicros)
                 .list(faults, (item, o) -> o.constant(item))
                 .int64(carriedBytes)
-                .bool(isWarmingUp);
+                .bool(isWarmingUp)
+                .list(fullLinks, (item, o) -> o.int32(item))
+                .int64(cpuWaitMicros);
     }
 
     static Vitals read(ByteReader in) {
@@ -67,6 +74,8 @@ public record Vitals(
                 in.int64(),
                 in.list(each -> each.constant(NodeCondition.values())),
                 in.int64(),
-                in.bool());
+                in.bool(),
+                in.list(ByteReader::int32),
+                in.int64());
     }
 }

@@ -113,6 +113,10 @@ final class FollowerFeed {
         readersTicksLeft = READERS_TICKS;
     }
 
+    boolean isLinkFull() {
+        return network.isLinkFull(progress.member.node());
+    }
+
     boolean hasSentEverything() {
         return nextPosition == log.end();
     }
@@ -149,7 +153,8 @@ final class FollowerFeed {
         if (progress.flushedEnd > gapStart || !isStreaming()) {
             gapStart = UNKNOWN;
         }
-        progress.gapTicks = gapStart == UNKNOWN ? 0 : progress.gapTicks + 1;
+        int elapsedTicks = isLinkFull() ? 0 : 1;
+        progress.gapTicks = gapStart == UNKNOWN ? 0 : progress.gapTicks + elapsedTicks;
         boolean upToDate = hasSentEverything()
                 && progress.flushedEnd == log.end()
                 && knownCommittedEnd >= log.committedEnd()
@@ -158,7 +163,7 @@ final class FollowerFeed {
             progress.silentTicks = 0;
             return;
         }
-        progress.silentTicks++;
+        progress.silentTicks += elapsedTicks;
         if (++ticksSinceExchange < REPEAT_TICKS) {
             return;
         }

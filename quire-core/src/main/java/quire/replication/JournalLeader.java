@@ -207,6 +207,20 @@ public final class JournalLeader {
                 .map(feed -> feed.progress.member.node());
     }
 
+    /** Whether what it has sent is still on its way to a member, and none has stopped or fallen silent. */
+    public boolean waitsOnlyForFullLinks() {
+        boolean isAnyFull = false;
+        for (FollowerFeed feed : feeds.values()) {
+            if (inSync.awaited().contains(feed.progress.member)) {
+                if (!feed.isLinkFull() && InSyncSetManager.isOutOfReach(feed.progress)) {
+                    return false;
+                }
+                isAnyFull |= feed.isLinkFull();
+            }
+        }
+        return isAnyFull && canCommit();
+    }
+
     public boolean hasFlushed(int follower, long end) {
         return feeds.get(follower) instanceof FollowerFeed feed && feed.progress.flushedEnd >= end;
     }

@@ -10,7 +10,7 @@ final class ReplicaProgress {
     long round;
     long headroom = Headroom.AMPLE;
 
-    /** Ticks for which it has owed an answer and given none. */
+    /** Ticks for which it has owed an answer and given none. Neither this nor the next counts while its link is full. */
     int silentTicks;
 
     /** Ticks since it said that entries had failed to reach it, for as long as it has flushed none of them. */

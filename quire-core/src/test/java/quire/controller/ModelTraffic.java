@@ -208,7 +208,8 @@ final class ModelTraffic {
     /** Follows {@link #reports}. */
     Vitals vitals(int node) {
         List<Delay> races = Objects.requireNonNullElse(quietRaces.remove(node), List.of());
-        return new Vitals(List.of(), races, List.of(), 0, 0, List.of(), carriedBytes.getOrDefault(node, 0L), false);
+        return new Vitals(
+                List.of(), races, List.of(), 0, 0, List.of(), carriedBytes.getOrDefault(node, 0L), false, List.of(), 0);
     }
 
     private void race(JournalRow row, double[] delays, List<Delay> races) {

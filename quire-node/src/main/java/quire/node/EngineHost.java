@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.engine.Engine;
 import quire.controller.Controller;
+import quire.feature.tiering.bucket.BucketService;
 import quire.kafka.KafkaConfig;
 import quire.kafka.batch.KafkaBatchFormat;
 import quire.model.Message;
@@ -90,11 +92,13 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final @Nullable BucketHost bucketHost;
     private final IdleHeap idleHeap;
     private final SchedulerHints hints = new SchedulerHints();
+    private final StarvationMeter starvation = new StarvationMeter();
     private final Store store;
     private final PeerLinks links;
     private final Engine engine;
     private volatile @Nullable Voter voter;
     private volatile Supplier<List<NodeCondition>> faults = List::of;
+    private volatile LongSupplier clientBytes = () -> 0;
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
@@ -158,13 +162,24 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         return fuse.guard(pool);
     }
 
-    void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults) throws IOException {
+    void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, LongSupplier bytesSentToClients)
+            throws IOException {
+        clientBytes = bytesSentToClients;
         faults = frontEndFaults;
         voter = localVoter;
         links.listen();
         awaitCallers(localVoter, CALLING_MILLIS / Ticks.MILLIS);
-        loop.scheduleWithFixedDelay(() -> fuse.run(engine::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(() -> fuse.run(this::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
         new PeriodicTask(task -> loop.schedule(task, 1, TimeUnit.SECONDS), maintenance, this::review).schedule();
+    }
+
+    private void tick() {
+        starvation.tick();
+        if (bucketHost != null) {
+            engine.service(BucketService.class).setStarved(starvation.isStarved());
+        }
+        links.tick();
+        engine.tick();
     }
 
     /** In turns of the loop that takes the calls, so that a pause doesn't count as time in which nobody called. */
@@ -183,7 +198,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
             isPreparedForBacklogs = true;
             FileDisk.prepareForBacklogs();
         }
-        if (cadence.isInRounds()) {
+        if (cadence.isInRounds() || starvation.isStarved()) {
             hints.giveToNewThreads();
         }
         idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
@@ -320,6 +335,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     @Override
+    public boolean isLinkFull(int node) {
+        return links.isLinkFull(node);
+    }
+
+    @Override
     public void reply(Member caller, Message message) {
         links.reply(caller, message);
     }
@@ -428,6 +448,16 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public boolean isWarmingUp() {
         return System.nanoTime() - startNanos < WARM_UP_NANOS;
+    }
+
+    @Override
+    public long cpuWaitMicros() {
+        return starvation.longestWaitMicros();
+    }
+
+    @Override
+    public long bytesSentToClients() {
+        return clientBytes.getAsLong();
     }
 
     @Override

@@ -24,6 +24,7 @@ final class Link {
     final int node;
     final Message.Lane lane;
     private final PeerLinks links;
+    private final SendBacklog backlog = new SendBacklog();
     private @Nullable Channel channel;
     private Shaper.@Nullable Outlet outlet;
     private @Nullable Member peer;
@@ -90,6 +91,17 @@ final class Link {
                 outlet.write(frames);
             }
         }
+    }
+
+    void tick() {
+        backlog.tick(
+                channel == null || isMoving
+                        ? SendBacklog.Reading.NONE
+                        : Sockets.progressOf(channel, outlet == null ? 0 : outlet.waitingBytes()));
+    }
+
+    boolean isFull() {
+        return backlog.isFull();
     }
 
     boolean isGreeted() {

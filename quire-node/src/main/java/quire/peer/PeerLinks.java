@@ -3,6 +3,7 @@ package quire.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,12 +32,15 @@ import quire.peer.shaping.Shaper;
 import quire.protocol.ControlMessage;
 import quire.protocol.LinkMessage;
 import quire.protocol.MessageCodec;
+import quire.protocol.ReplicationMessage;
 import quire.security.Tls;
 import quire.security.admission.UnauthenticatedConnection;
 
 /** One node's links to all the others. Any thread may send; all else happens on the loop. */
 public final class PeerLinks implements Network {
     private static final int LANES = Message.Lane.values().length;
+    private static final List<Message.Lane> HEAVY_LANES =
+            List.of(Message.Lane.DATA, Message.Lane.HOT, Message.Lane.BULK);
 
     /** Called on the loop. */
     public interface Receiver {
@@ -91,6 +95,7 @@ public final class PeerLinks implements Network {
     private final PeerAddresses addresses;
     private final GreetingPoll poll;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
+    private final IntSet fullLinks = new IntOpenHashSet();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
     private final ArrayDeque<Link> gathering = new ArrayDeque<>();
     /** The connections of processes that have a running node's id, kept only to tell them so. */
@@ -242,8 +247,35 @@ public final class PeerLinks implements Network {
                 link(node, Message.Lane.CONTROL).dialIfDue();
             }
         } else if (addresses.has(node)) {
-            link(node, message.laneIn(topology)).send(message);
+            link(node, laneFor(node, message)).send(message);
         }
+    }
+
+    /** Other nodes' commits must not wait for this node's own entries. */
+    private Message.Lane laneFor(int node, Message message) {
+        return message instanceof ReplicationMessage.Ack
+                        && link(node, message.lane()).isFull()
+                ? Message.Lane.CONTROL
+                : message.laneIn(topology);
+    }
+
+    /** For the loop only, as is the next. */
+    public void tick() {
+        fullLinks.clear();
+        for (Link[] lanes : links.values()) {
+            for (Message.Lane lane : HEAVY_LANES) {
+                Link link = lanes[lane.ordinal()];
+                link.tick();
+                if (link.isFull()) {
+                    fullLinks.add(link.node);
+                }
+            }
+        }
+    }
+
+    @Override
+    public boolean isLinkFull(int node) {
+        return fullLinks.contains(node);
     }
 
     @Override

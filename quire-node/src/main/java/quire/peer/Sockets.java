@@ -18,6 +18,7 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -50,6 +51,14 @@ public final class Sockets {
     private static final int CONGESTION_NAME_BYTES = 16;
     private static final RawUnixChannelOption TCP_CONGESTION =
             new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, CONGESTION_NAME_BYTES);
+
+    // The kernel's struct tcp_info, as far as Linux 4.19 fills it.
+    private static final RawUnixChannelOption TCP_INFO =
+            new RawUnixChannelOption("TCP_INFO", /* level= */ 6, /* optname= */ 11, /* length= */ 216);
+    private static final int ACKNOWLEDGED_AT = 120;
+    private static final int UNSENT_AT = 144;
+    private static final int SENT_AT = 200;
+    private static final int REPEATED_AT = 208;
 
     private final EventLoop loop;
     private final InetSocketAddress bound;
@@ -149,6 +158,26 @@ public final class Sockets {
         }
         channel.pipeline().addLast(handler);
         open.add(channel);
+    }
+
+    /**
+     * The kernel holds megabytes, and only it knows how many have arrived. Elsewhere than on Linux, nothing is known.
+     *
+     * @param heldBytes that have yet to be given to the channel
+     */
+    static SendBacklog.Reading progressOf(Channel channel, long heldBytes) {
+        if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
+            return SendBacklog.Reading.NONE;
+        }
+        try {
+            ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+            long acknowledged = info.getLong(ACKNOWLEDGED_AT);
+            long inFlight = Math.max(0, info.getLong(SENT_AT) - info.getLong(REPEATED_AT) - acknowledged);
+            long queued = QUEUED_BYTES.high() - channel.bytesBeforeUnwritable();
+            return new SendBacklog.Reading(acknowledged, heldBytes + queued + info.getInt(UNSENT_AT) + inFlight);
+        } catch (ChannelException closedMeanwhile) {
+            return SendBacklog.Reading.NONE;
+        }
     }
 
     /**

@@ -12,6 +12,7 @@ import quire.model.codec.ByteWriter;
 import quire.model.metadata.JournalRequest;
 import quire.protocol.ControlMessage;
 import quire.protocol.MessageCodec;
+import quire.protocol.ReplicationMessage;
 
 /** Carries messages as bytes. While calm it keeps each lane of each link in order, as TCP does. */
 public final class SimulatedNetwork {
@@ -22,6 +23,8 @@ public final class SimulatedNetwork {
     private static final int SMALL_BYTES = 1100;
     /** After so long without an acknowledgement, a node closes a connection and dials again. */
     private static final long UNACKNOWLEDGED_MICROS = 3 * World.SECOND;
+
+    private static final long STANDING_MICROS = 100 * World.MILLI;
 
     /** A message on its way. */
     public record Envelope(int from, int to, Message message) {}
@@ -71,6 +74,7 @@ public final class SimulatedNetwork {
     private final boolean[] deadLanes;
     private final boolean[] losesLarge;
     private final long[] blockedUntil;
+    private final long[] bytesPerSecond;
     private final RandomStream[] streams;
     private final List<Hold> holds = new ArrayList<>();
     private ObjIntConsumer<Envelope> meter = (_, _) -> {};
@@ -89,6 +93,7 @@ public final class SimulatedNetwork {
         this.deadLanes = new boolean[room * room * LANES];
         this.losesLarge = new boolean[room];
         this.blockedUntil = new long[room * room * LANES];
+        this.bytesPerSecond = new long[room];
         this.streams = new RandomStream[room * room * LANES];
     }
 
@@ -132,6 +137,18 @@ public final class SimulatedNetwork {
 
     private int link(int from, int to, Message.Lane lane) {
         return (from * room + to) * LANES + lane.ordinal();
+    }
+
+    /** Each connection from the node carries no more; 0 lifts the limit. Acknowledgements go round a backlog. */
+    public void limitLinksOf(SimulatedNode node, long newBytesPerSecond) {
+        bytesPerSecond[node.id()] = newBytesPerSecond;
+    }
+
+    boolean isFull(int from, int to) {
+        return bytesPerSecond[from] > 0
+                && connects(from, to)
+                && Arrays.stream(Message.Lane.values())
+                        .anyMatch(lane -> lastArrival[link(from, to, lane)] > world.now() + STANDING_MICROS);
     }
 
     /** No large packet gets to the node or from it. What follows one on its connection is lost too. */
@@ -205,7 +222,10 @@ public final class SimulatedNetwork {
         world.absorb(Arrays.hashCode(bytes));
         meter.accept(new Envelope(from, to, message), bytes.length);
         replicationMessages += message.lane() == Message.Lane.CONTROL || message.lane() == Message.Lane.PROBE ? 0 : 1;
-        int link = link(from, to, message.laneIn(sender.broker.cluster().topology()));
+        Message.Lane lane = message instanceof ReplicationMessage.Ack && isFull(from, to)
+                ? Message.Lane.CONTROL
+                : message.laneIn(sender.broker.cluster().topology());
+        int link = link(from, to, lane);
         if (streams[link] == null) {
             streams[link] = world.stream("link " + link);
         }
@@ -232,6 +252,9 @@ public final class SimulatedNetwork {
         }
         long delay = from == to ? 1 : random.nextLong(latency / 2, latency);
         lastArrival[link] = Math.max(lastArrival[link], world.now() + delay);
+        if (from != to && bytesPerSecond[from] > 0) {
+            lastArrival[link] += bytes.length * World.SECOND / bytesPerSecond[from];
+        }
         world.after(lastArrival[link] - world.now(), arrival);
     }
 

@@ -81,7 +81,7 @@ final class HeartbeatResponder {
         for (HostedJournal journal : journals.all()) {
             LeaderRole leading = journal.roles().leading();
             if (leading != null && leading.load() instanceof NodeReport.Load load) {
-                loads.add(load);
+                loads.add(vitals.inRealTime(load));
                 awaitsHandoffs |= journal.row().kind() == JournalKind.QUIET && journal.hasArrivals();
             }
             if (journal.hasHoles()) {

@@ -189,7 +189,7 @@ final class NodeAssembler {
         feed = new MetadataFeed(
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, services, this::onMetadata);
         var neighbours = new NeighbourProbes(self, host, cluster::topology, host::elapsedNanos);
-        var vitals = new VitalsMonitor(host, store, neighbours, delays, journals);
+        var vitals = new VitalsMonitor(host, cluster, store, neighbours, delays, journals);
         heartbeat = new HeartbeatResponder(
                 messenger,
                 cluster,

@@ -8,6 +8,7 @@ import quire.broker.journal.HostedJournals;
 import quire.broker.link.NeighbourProbes;
 import quire.broker.status.FollowerDelays;
 import quire.model.Ticks;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.NodeCondition;
 import quire.protocol.NodeReport;
 import quire.protocol.Vitals;
@@ -16,23 +17,39 @@ import quire.storage.Store;
 
 /** Watches this node's disk, and gathers all that the controller judges health by. */
 final class VitalsMonitor implements NodeService {
+    private static final double TICK_SECONDS = 1.0 / Ticks.PER_SECOND;
+
+    /** About as many as the loads are measured over. */
+    private static final int SMOOTHED_TICKS = 20;
+
     private final Host host;
+    private final ClusterState cluster;
     private final Store store;
     private final NeighbourProbes probes;
     private final FollowerDelays delays;
     private final HostedJournals journals;
     private long tick;
+    private long tickNanos;
+    private double secondsPerTick = TICK_SECONDS;
     private long takenTick;
     private long loggedBytes;
     private long sentBytes;
+    private long clientBytes;
     private int flushTicks;
     private long readStartNanos;
     private volatile boolean isReading;
     private volatile long lastReadNanos;
     private volatile boolean hasReadFailed;
 
-    VitalsMonitor(Host host, Store store, NeighbourProbes probes, FollowerDelays delays, HostedJournals journals) {
+    VitalsMonitor(
+            Host host,
+            ClusterState cluster,
+            Store store,
+            NeighbourProbes probes,
+            FollowerDelays delays,
+            HostedJournals journals) {
         this.host = host;
+        this.cluster = cluster;
         this.store = store;
         this.probes = probes;
         this.delays = delays;
@@ -41,6 +58,12 @@ final class VitalsMonitor implements NodeService {
 
     @Override
     public void tick() {
+        if (tick > 0) {
+            double seconds = Math.clamp((host.elapsedNanos() - tickNanos) / 1e9, TICK_SECONDS, 1);
+            secondsPerTick += (seconds - secondsPerTick) / SMOOTHED_TICKS;
+        }
+        tickNanos = host.elapsedNanos();
+
         long logged = store.flushedBytes();
         flushTicks = store.unflushedBytes() > 0 && logged == loggedBytes ? flushTicks + 1 : 0;
         loggedBytes = logged;
@@ -61,16 +84,21 @@ final class VitalsMonitor implements NodeService {
         });
     }
 
+    /** Loads are measured in ticks. A slow node gets fewer of those, and would seem to be late only because it carries more. */
+    NodeReport.Load inRealTime(NodeReport.Load load) {
+        return load.withCostsTimes(TICK_SECONDS / secondsPerTick);
+    }
+
     Vitals take(NodeReport report) {
-        // Its rates are per tick, and a slow node gets fewer of those, so only here can they be turned into bytes.
-        long ledBytes = report.loads().stream()
-                        .mapToLong(NodeReport.Load::costPerSecond)
-                        .sum()
-                * (tick - takenTick)
-                / Ticks.PER_SECOND;
+        long ledRate = report.loads().stream()
+                .mapToLong(NodeReport.Load::costPerSecond)
+                .sum();
+        long ledBytes = Math.round(secondsPerTick * (tick - takenTick) * ledRate);
         takenTick = tick;
-        // What it leads, it sends to two followers and a consumer.
-        sentBytes += 3 * ledBytes + report.backlogBytes();
+        // What it leads, it sends to two followers, and is taken to send to at least one consumer.
+        long servedBytes = host.bytesSentToClients() - clientBytes;
+        clientBytes += servedBytes;
+        sentBytes += 2 * ledBytes + Math.max(servedBytes, ledBytes + report.backlogBytes());
         Stream<Integer> followers = journals.all().stream()
                 .flatMap(journal -> Stream.ofNullable(journal.roles().leading()))
                 .flatMap(role -> role.leader().followersOutOfReach());
@@ -78,14 +106,24 @@ final class VitalsMonitor implements NodeService {
         if (hasReadFailed) {
             faults.add(NodeCondition.UNREADABLE_DISK);
         }
+        boolean tellsOfOverload = cluster.versions().allows(2);
         return new Vitals(
                 probes.takeEchoes(),
                 delays.takeQuiet(),
-                Stream.concat(probes.stalledPeers(), followers).distinct().toList(),
+                Stream.concat(probes.stalledPeers(), followers)
+                        .filter(peer -> !host.isLinkFull(peer))
+                        .distinct()
+                        .toList(),
                 1000L * Ticks.MILLIS * flushTicks,
                 Math.max(lastReadNanos, isReading ? host.elapsedNanos() - readStartNanos : 0) / 1000,
                 faults,
                 loggedBytes + sentBytes,
-                host.isWarmingUp());
+                host.isWarmingUp(),
+                tellsOfOverload
+                        ? cluster.topology().nodes().keySet().stream()
+                                .filter(host::isLinkFull)
+                                .toList()
+                        : List.of(),
+                tellsOfOverload ? host.cpuWaitMicros() : 0);
     }
 }

@@ -49,6 +49,11 @@ public final class NodeMessenger implements ReplicationContext {
     }
 
     @Override
+    public boolean isLinkFull(int node) {
+        return network.isLinkFull(node);
+    }
+
+    @Override
     public Member self() {
         return self;
     }

@@ -243,8 +243,9 @@ public final class LeaderLog implements ControlLog {
         boolean owesCommit = replica.committedEnd() < replica.end();
         boolean owesProgress = owesCommit || !confirmations.isEmpty() || areWritesWaiting;
         ticksWithoutCommit = owesCommit ? ticksWithoutCommit + 1 : 0;
-        ticksWithoutProgress = owesProgress ? ticksWithoutProgress + 1 : 0;
-        if (ticksWithoutProgress == ASK_TICKS) {
+        if (!owesProgress) {
+            ticksWithoutProgress = 0;
+        } else if (!leader.waitsOnlyForFullLinks() && ++ticksWithoutProgress == ASK_TICKS) {
             // Followers answer this without a flush.
             leader.requestConfirmation();
         }

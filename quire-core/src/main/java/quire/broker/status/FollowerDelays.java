@@ -21,7 +21,7 @@ public final class FollowerDelays {
         delays.merge(other, new Delay(other, 1, otherDelay, oneDelay), Delay::plus);
     }
 
-    /** Of a journal that isn't hot, where no entry waits for the pace of a link. */
+    /** Of an entry that has waited neither for a full link nor, as in a hot journal, for its pace. */
     void recordQuiet(int node, long micros, long rivalMicros) {
         quiet.merge(node, new Delay(node, 1, micros, rivalMicros), Delay::plus);
     }

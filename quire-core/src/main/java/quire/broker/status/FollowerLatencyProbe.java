@@ -76,7 +76,7 @@ public final class FollowerLatencyProbe {
         }
         if (micros[0] != UNFINISHED && micros[1] != UNFINISHED && micros[2] != UNFINISHED) {
             delays.record(timed.get(0), micros[0], timed.get(1), micros[1]);
-            if (journal.row().kind() != JournalKind.HOT) {
+            if (journal.row().kind() != JournalKind.HOT && !leader.waitsOnlyForFullLinks()) {
                 delays.recordQuiet(timed.get(0), micros[0], micros[1]);
                 delays.recordQuiet(timed.get(1), micros[1], micros[0]);
                 delays.recordQuiet(timed.get(2), micros[2], Math.min(micros[0], micros[1]));

@@ -6,18 +6,25 @@ import quire.model.entry.BatchBytes;
 
 /**
  * Bounds what a node has appended but not committed, and shares that between tenants. Since replication and the disk
- * hold no more than this, and a batch of each other tenant, a quiet tenant's write waits behind one window at most,
+ * hold no more than this, and a small batch of each other tenant, a quiet tenant's write waits behind one window at most,
  * however long a hot tenant's backlog. A node has one for its hot journals and one for the rest.
  */
 public final class InFlightWindow {
     /** What a batch costs besides its bytes, so that tiny requests aren't free. */
     private static final int BATCH_COST = 1024;
 
+    /** One batch of each tenant would otherwise be seconds' worth for a link. So those that cost more share one bound. */
+    private static final int LARGE_COST = 64 << 10;
+
+    private static final String ANY_TENANT = "";
+
     private final int maxBytes;
     private final WindowSize size;
     private final Map<String, int[]> costByTenant = new HashMap<>();
     private final WindowTurns turns = new WindowTurns();
+    private final WindowTurns largeTurns = new WindowTurns();
     private long totalCost;
+    private long largeCost;
 
     private InFlightWindow(int maxBytes, WindowSize size) {
         this.maxBytes = maxBytes;
@@ -63,14 +70,25 @@ public final class InFlightWindow {
         return turns.mayTake(tenant, journal, hasRoomFor(tenant));
     }
 
+    static boolean isLarge(int cost) {
+        return cost > LARGE_COST;
+    }
+
+    /** A large batch needs this besides its tenant's room. Journals take turns at it. */
+    boolean hasRoomForLarge(WindowTurns.Journal journal) {
+        return largeTurns.mayTake(ANY_TENANT, journal, largeCost < maxBytes);
+    }
+
     public void take(String tenant, int cost) {
         costByTenant.computeIfAbsent(tenant, _ -> new int[1])[0] += cost;
         totalCost += cost;
+        largeCost += isLarge(cost) ? cost : 0;
     }
 
     void release(String tenant, int cost) {
         costByTenant.computeIfPresent(tenant, (_, held) -> (held[0] -= cost) == 0 ? null : held);
         totalCost -= cost;
+        largeCost -= isLarge(cost) ? cost : 0;
         size.onRelease(cost);
     }
 
@@ -82,5 +100,6 @@ public final class InFlightWindow {
     public void tick() {
         size.tick();
         turns.tick();
+        largeTurns.tick();
     }
 }

@@ -59,6 +59,14 @@ final class InFlightWrites {
         return window.hasRoomFor(tenant, journal);
     }
 
+    boolean hasRoomForLarge(WindowTurns.Journal journal) {
+        return window.hasRoomForLarge(journal);
+    }
+
+    boolean isWithinTenantsLimit(ProducedBatch write) {
+        return window.hasRoomFor(write.topic().tenant());
+    }
+
     void await(ProducedBatch write, long baseOffset) {
         await(write, baseOffset, false);
     }

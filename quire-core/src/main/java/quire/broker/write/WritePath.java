@@ -36,6 +36,7 @@ public final class WritePath {
     private final LongSupplier nanos;
     private final FairQueue<ProducedBatch> waiting = new FairQueue<>();
     private final WindowTurns.Journal inLine = this::wantsRoomFor;
+    private final WindowTurns.Journal inLineForLarge = _ -> wantsRoomForLarge();
 
     WritePath(
             int journalId,
@@ -90,7 +91,17 @@ public final class WritePath {
     }
 
     private boolean mayGo(ProducedBatch write) {
-        return !isHeldBack(write) && inFlight.hasRoomFor(write.topic().tenant(), inLine);
+        return !isHeldBack(write)
+                && inFlight.hasRoomFor(write.topic().tenant(), inLine)
+                && (!InFlightWindow.isLarge(write.cost()) || inFlight.hasRoomForLarge(inLineForLarge));
+    }
+
+    private boolean wantsRoomForLarge() {
+        return log.isOpen()
+                && inFlight.hasRoom()
+                && waiting.isAnyNext(next -> InFlightWindow.isLarge(next.cost())
+                        && !isHeldBack(next)
+                        && inFlight.isWithinTenantsLimit(next));
     }
 
     private boolean wantsRoomFor(String tenant) {

@@ -29,7 +29,7 @@ public final class HealthTable {
     /** The steps of relief, whose numbers travel in pings. At the first a node gets fewer hot partitions. */
     public static final int LESS_LOAD = 1;
 
-    /** It leads no hot journal, and hot partitions leave those that it follows. */
+    /** Hot partitions leave all its journals, and it {@linkplain #mustGiveUpHotJournals may lead} no hot one. */
     public static final int NO_HOT_LOAD = 2;
 
     /** Just under a second, so that ten ticks are always enough. */
@@ -37,6 +37,9 @@ public final class HealthTable {
 
     /** The rest of a longer gap was the controller's own absence. */
     private static final double LONGEST_REVIEW_SECONDS = 2;
+
+    /** A node that is held up for so long, once or twice, seems to its peers to have stalled links. */
+    private static final long PAUSE_MICROS = 500_000;
 
     private final Predicate<NodeInfo> answersForItsLinks;
     private final LongSupplier nanos;
@@ -47,12 +50,14 @@ public final class HealthTable {
     private IntToDoubleFunction shares = _ -> 1;
     private List<JournalRow> swamped = List.of();
     private long reviewedNanos;
+    private long tickNanos;
 
     /** @param nanos elapsed time, since a controller that is itself slow gets few ticks */
     public HealthTable(Predicate<NodeInfo> answersForItsLinks, LongSupplier nanos) {
         this.answersForItsLinks = answersForItsLinks;
         this.nanos = nanos;
         this.reviewedNanos = nanos.getAsLong();
+        this.tickNanos = reviewedNanos;
     }
 
     public void report(NodeInfo node, NodeReport report, Vitals vitals) {
@@ -61,6 +66,12 @@ public final class HealthTable {
             latenesses.computeIfAbsent(node.id(), id -> new Lateness(id, report.relief()));
             vitals.stalledPeers().forEach(peer -> stalls.add(node.id(), peer));
             chartOf(node).noteLoad(vitals.carriedBytes());
+            for (int peer : vitals.fullLinks()) {
+                chartOf(node).noteFullLink();
+                if (charts.get(peer) instanceof NodeChart theirs) {
+                    theirs.noteFullLink();
+                }
+            }
         }
     }
 
@@ -78,12 +89,25 @@ public final class HealthTable {
         return latenesses.get(node) instanceof Lateness lateness ? lateness.relief() : Ping.RELIEF_UNKNOWN;
     }
 
+    /** One that was late only for want of CPU sheds its hot partitions, but no journal changes leader for that. */
+    public boolean mustGiveUpHotJournals(int node) {
+        return latenesses.get(node) instanceof Lateness lateness
+                && lateness.relief() >= NO_HOT_LOAD
+                && !lateness.wasShortOfCpu;
+    }
+
     /** @param topology as committed */
     public void tick(Topology topology) {
         stalls.tick();
+        // It can't have seen who was silent during its own pause, which its own node has shared.
+        boolean wasPaused = nanos.getAsLong() - tickNanos > 1000 * PAUSE_MICROS;
+        tickNanos = nanos.getAsLong();
         for (NodeInfo node : topology.nodes().values()) {
             chartOf(node).follow(node.condition());
-            if (!node.isRunning() || !answersForItsLinks.test(node)) {
+            if (wasPaused
+                    || !node.isRunning()
+                    || !answersForItsLinks.test(node)
+                    || readings.cpuWaitMicros(node.id()) > PAUSE_MICROS) {
                 stalls.excuse(node.id());
             }
             if (stallOf(node, topology) != HEALTHY) {
@@ -159,6 +183,7 @@ public final class HealthTable {
         if (earned > lateness.relief()
                 && !isExplained
                 && (lateness.relief() > 0 || relieved < Math.max(1, latenesses.size() / (lateness.isLate() ? 3 : 5)))) {
+            lateness.wasShortOfCpu = readings.isShortOfCpu(id);
             lateness.setRelief(
                     earned,
                     lateness.isLate()

@@ -33,6 +33,9 @@ final class Lateness {
     private static final int LONGEST_RECOVERY_SECONDS = 6 * 3600;
 
     private final int node;
+    /** Whether it earned its latest step while short of CPU. */
+    boolean wasShortOfCpu;
+
     private double asFollower = 1;
     private double suspicion = 1;
     private int relief;

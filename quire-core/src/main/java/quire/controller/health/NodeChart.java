@@ -2,6 +2,7 @@ package quire.controller.health;
 
 import static quire.model.metadata.NodeCondition.HEALTHY;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import quire.model.metadata.NodeCondition;
@@ -18,6 +19,7 @@ final class NodeChart {
     private static final int LONGEST_STAY_SECONDS = 320;
     private static final int RELAPSE_SECONDS = 60;
     private static final int SETBACK_SECONDS = 3;
+    private static final int RECENT_SECONDS = 4;
 
     /** Fewer bytes a second than this fill no link or disk that a node could work with. */
     private static final double LEAST_BULK = 1 << 20;
@@ -32,7 +34,13 @@ final class NodeChart {
     private double secondsSinceReturn = RELAPSE_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
     private long carriedBytes;
+    private boolean isOnFullLink;
     private boolean cameWithLoad;
+
+    /** Bytes are counted as they are queued, so a second in which they only flow would look idle. */
+    private final double[] recentRates = new double[RECENT_SECONDS];
+
+    private int latestRate;
 
     /** The bytes a second that it carried when it was last well; negative if it has never been seen so. */
     private double borneRate = -1;
@@ -63,11 +71,22 @@ final class NodeChart {
         lastCarried = carriedEver;
     }
 
+    void noteFullLink() {
+        isOnFullLink = true;
+    }
+
     void observe(Map<NodeCondition, Double> signs, double seconds, boolean isOnTime) {
         double rate = carriedBytes / seconds;
         carriedBytes = 0;
+        latestRate = (latestRate + 1) % RECENT_SECONDS;
+        recentRates[latestRate] = rate;
+        double recentRate = Arrays.stream(recentRates).sum() / RECENT_SECONDS;
         // Slowness that came with a tenant's load would follow that load to the next node. Balancing sees to it.
-        cameWithLoad = borneRate >= 0 && rate > Math.max(LEAST_BULK, ABOUT * borneRate);
+        // A load that has crept up to what a link carries is no more than was borne, but a link that has failed carries
+        // less.
+        double excusingRate = isOnFullLink ? borneRate / ABOUT : Math.max(LEAST_BULK, ABOUT * borneRate);
+        cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate) > excusingRate;
+        isOnFullLink = false;
         for (NodeCondition each : NodeCondition.values()) {
             double sign = cameWithLoad && (each.isSlow() || each == NodeCondition.STALLED_DISK)
                     ? NO_NEWS

@@ -43,6 +43,9 @@ final class Readings {
     /** If the median node's writes wait this long, none has room to take more. */
     private static final double SATURATED_MICROS = 150_000;
 
+    /** A node that is short of CPU waits for it to hear a question, and again to answer. That is load, and no illness. */
+    private static final double CPU_WAITS_PER_ANSWER = 2;
+
     private static final int LEAST_SAMPLES = 3;
 
     private final Map<Integer, Delay> acknowledgements = new HashMap<>();
@@ -96,6 +99,16 @@ final class Readings {
         return latest.get(id) instanceof Vitals own && own.isWarmingUp();
     }
 
+    long cpuWaitMicros(int id) {
+        return latest.get(id) instanceof Vitals own ? own.cpuWaitMicros() : 0;
+    }
+
+    /** Far more so than the median node. */
+    boolean isShortOfCpu(int id) {
+        double median = quantile(latest.values().stream().mapToDouble(Vitals::cpuWaitMicros), 0.5);
+        return ratio((double) cpuWaitMicros(id), median) > Lateness.LATE;
+    }
+
     private static double ratio(double micros, double othersMicros) {
         return (micros + NEGLIGIBLE_MICROS) / (othersMicros + NEGLIGIBLE_MICROS);
     }
@@ -120,7 +133,8 @@ final class Readings {
         }
         var scale = new Scale(
                 (own.isWarmingUp() ? WARMING_UP_MARGINS : 1) * (node.isDemoted() ? DEMOTED_MARGINS : 1),
-                echoes.values().stream().mapToLong(Echoes::leastMicros).max().orElse(0));
+                echoes.values().stream().mapToLong(Echoes::leastMicros).max().orElse(0),
+                own.cpuWaitMicros());
 
         double[] witnessed = roundTrips(link -> link.touches(id) && isWitness(link.otherThan(id), topology))
                 .sorted()
@@ -165,10 +179,10 @@ final class Readings {
     }
 
     /** @param distanceMicros the longest round trip in the cluster that no lighter load would shorten */
-    private record Scale(double margins, double distanceMicros) {
+    private record Scale(double margins, double distanceMicros, double cpuWaitMicros) {
         double sign(double micros, double othersMicros, double marginMicros) {
-            return Math.clamp(
-                    (micros - distanceMicros - FAR_WORSE * othersMicros) / (margins * marginMicros) - 1, -1, 1);
+            double explainedMicros = Math.max(FAR_WORSE * othersMicros, CPU_WAITS_PER_ANSWER * cpuWaitMicros);
+            return Math.clamp((micros - distanceMicros - explainedMicros) / (margins * marginMicros) - 1, -1, 1);
         }
     }
 

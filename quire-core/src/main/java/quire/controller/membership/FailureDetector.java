@@ -44,6 +44,7 @@ public final class FailureDetector {
 
         long staleTicks;
         long excusedTicks;
+        long coldUntilTick;
         boolean hasKeptUp;
         boolean isStale;
 
@@ -84,6 +85,7 @@ public final class FailureDetector {
     public void excuseWhileLoading(NodeInfo node) {
         HeartbeatState watch = watch(node);
         watch.excusedTicks = Math.min(watch.staleTicks, FIRST_METADATA_TICKS);
+        watch.coldUntilTick = tick + COLD_SECONDS * Ticks.PER_SECOND;
     }
 
     /** An answer alone shows no progress: a node that gets no metadata never learns what it is to lead. */
@@ -177,9 +179,12 @@ public final class FailureDetector {
         startTicks.put(member.node(), tick);
     }
 
-    /** A new process runs its code interpreted at first, so clients wait longer if it is handed many journals at once. */
+    /**
+     * A new process runs its code interpreted at first, so clients wait longer if it is handed many journals at once. One that
+     * is loading has yet to begin, and doesn't even answer its journals' leaders.
+     */
     public boolean isCold(NodeInfo node) {
-        return startedWithin(node.id(), COLD_SECONDS);
+        return startedWithin(node.id(), COLD_SECONDS) || tick < watch(node).coldUntilTick;
     }
 
     public boolean startedWithin(int node, int seconds) {

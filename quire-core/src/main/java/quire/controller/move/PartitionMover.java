@@ -115,11 +115,12 @@ public final class PartitionMover {
         }
     }
 
-    /** A partition waits for its new journal however long that takes, so it is sent only to one with a copy to spare. */
+    /** A partition waits for its new journal however long that takes, so it is sent only to one with a copy to spare and a prompt leader. */
     public boolean canReceive(JournalRow row, Topology topology) {
         List<Integer> inSync = topology.inSyncNodes(row);
         return row.kind() != JournalKind.GROUPS
                 && inSync.contains(row.leader())
+                && !topology.conditionOf(row.leader()).holdsUpCommits()
                 && inSync.size() >= JournalRow.COPIES
                 && inSync.stream().noneMatch(fullNodes::contains);
     }
@@ -138,6 +139,15 @@ public final class PartitionMover {
         JournalRow row = topology.journal(journal);
         if (canReceive(row, topology)) {
             return AdminResult.OK;
+        }
+        if (row.hasLeader() && topology.conditionOf(row.leader()).holdsUpCommits()) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "journal %d is led by node %d, which %s"
+                            .formatted(
+                                    journal,
+                                    row.leader(),
+                                    topology.conditionOf(row.leader()).phrase()));
         }
         String reason = row.kind() == JournalKind.GROUPS
                 ? "is only for consumer groups"

@@ -199,7 +199,7 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     private boolean mustNotLead(int node, JournalKind kind) {
-        return kind == JournalKind.HOT && health.relief(node) >= HealthTable.NO_HOT_LOAD;
+        return kind == JournalKind.HOT && health.mustGiveUpHotJournals(node);
     }
 
     private void evacuate(HotTargets targets, Topology topology) {

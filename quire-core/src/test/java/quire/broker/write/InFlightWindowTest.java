@@ -32,6 +32,28 @@ class InFlightWindowTest {
     }
 
     @Test
+    void largeBatchesOfManyTenantsShareOneWindowAndTheirJournalsTakeTurns() {
+        WindowTurns.Journal first = _ -> true;
+        WindowTurns.Journal second = _ -> true;
+        int admitted = 0;
+        for (; admitted < 100 && window.hasRoomForLarge(first); admitted++) {
+            window.take("tenant" + admitted, MIB);
+        }
+        assertThat(admitted).isEqualTo(16);
+        assertThat(window.hasRoomForLarge(second)).isFalse();
+        assertThat(window.hasRoomFor("quiet")).isTrue();
+
+        window.release("tenant0", MIB);
+        assertThat(window.hasRoomForLarge(first)).isTrue();
+        window.take("tenant0", MIB);
+        assertThat(window.hasRoomForLarge(first)).isFalse();
+        window.release("tenant1", MIB);
+
+        assertThat(window.hasRoomForLarge(first)).isFalse();
+        assertThat(window.hasRoomForLarge(second)).isTrue();
+    }
+
+    @Test
     void opensFullyWhereCommitsAreSlowWhateverItAdmits() {
         assertThat(flood(30, _ -> 50)).isGreaterThanOrEqualTo(8 * MIB);
     }

@@ -31,6 +31,10 @@ public final class Shaper {
             this.flow = budget.addFlow(node, System.nanoTime());
         }
 
+        public long waitingBytes() {
+            return flow.waitingBytes;
+        }
+
         public boolean hasRoom() {
             return flow.waitingBytes < MAX_WAITING_BYTES;
         }

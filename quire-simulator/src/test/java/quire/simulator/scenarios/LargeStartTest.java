@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.NodeCondition;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -26,6 +27,35 @@ class LargeStartTest {
 
         assertThat(isFenced()).isFalse();
         cluster.healAndSettle();
+    }
+
+    /** Its leaders' entries go unanswered meanwhile. */
+    @Test
+    void aNodeIsNotDemotedWhileItLoadsItsCatalog() {
+        restartAndLoadFor(ofSeconds(15));
+
+        assertStaysUndemoted(cluster, node.id());
+    }
+
+    @Test
+    void aNodeIsNotDemotedWhileItTakesOnItsReplicas() {
+        var large =
+                SimulatedCluster.withNodes(3).pool(50, 0).partitionsPerTurn(1).start();
+        for (int topic = 0; topic < 300; topic++) {
+            large.createTopic("orders" + topic, 1, Map.of()).forEach(partition -> partition.produce("before"));
+        }
+        large.runFor(ofSeconds(10));
+
+        large.node(2).restart();
+
+        assertStaysUndemoted(large, large.node(2).id());
+    }
+
+    private static void assertStaysUndemoted(SimulatedCluster cluster, int node) {
+        for (int second = 0; second < 25; second++) {
+            cluster.runFor(ofSeconds(1));
+            assertThat(cluster.topology().conditionOf(node)).isEqualTo(NodeCondition.HEALTHY);
+        }
     }
 
     @Test

@@ -19,8 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Message;
+import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Move;
 import quire.model.metadata.NodeCondition;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -155,13 +157,7 @@ class NodeHealthTest {
 
     @Test
     void aVerySlowDiskLosesEvenAHotJournalThatHasFragileWriters() {
-        SimulatedPartition pinned = partitions.getFirst();
-        pinned.fill(1);
-        pinned.moveTo(cluster.topology().journals().stream()
-                .filter(row -> row.kind() == JournalKind.HOT && row.leader() == last.id())
-                .findFirst()
-                .orElseThrow()
-                .id());
+        SimulatedPartition pinned = pinAHotJournalOfTheLastNode();
         Skew.quiet(cluster, partitions);
 
         last.slowDisk(ofMillis(830));
@@ -169,6 +165,31 @@ class NodeHealthTest {
 
         assertThat(pinned.row().kind()).isEqualTo(JournalKind.HOT);
         assertThat(pinned.leader()).isNotEqualTo(last);
+    }
+
+    @Test
+    void noPartitionMovesIntoTheHotJournalThatASlowNodeHasKept() {
+        SimulatedPartition pinned = pinAHotJournalOfTheLastNode();
+        Skew.quiet(cluster, partitions);
+        last.slowDisk(ofMillis(80));
+        cluster.runUntil(() -> last.condition() == SLOW_WRITES, ofSeconds(5));
+
+        var move = Move.of(partitions.getLast().route(), pinned.journal());
+        var result = cluster.administer(new AdminCommand.MovePartitions(pinned.journal(), List.of(move)));
+
+        assertThat(pinned.leader()).isEqualTo(last);
+        assertThat(result.message()).contains("is led by node 4, which is slow to store writes");
+    }
+
+    private SimulatedPartition pinAHotJournalOfTheLastNode() {
+        SimulatedPartition pinned = partitions.getFirst();
+        pinned.fill(1);
+        pinned.moveTo(cluster.topology().journals().stream()
+                .filter(row -> row.kind() == JournalKind.HOT && row.leader() == last.id())
+                .findFirst()
+                .orElseThrow()
+                .id());
+        return pinned;
     }
 
     @Test

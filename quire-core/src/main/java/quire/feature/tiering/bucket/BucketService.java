@@ -115,6 +115,11 @@ public final class BucketService implements NodeService {
         return connection().host().catalogSecret().get();
     }
 
+    /** See {@link UploadPace}. */
+    public void setStarved(boolean isStarved) {
+        connection().bucket().setStarved(isStarved);
+    }
+
     public BucketTraffic traffic() {
         return traffic;
     }

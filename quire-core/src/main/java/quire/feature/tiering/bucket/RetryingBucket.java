@@ -34,9 +34,16 @@ final class RetryingBucket implements Bucket {
     private final BucketTraffic traffic;
     private final Supplier<Restoration> restoration;
     private final Set<Call<?>> open;
+    private final UploadPace pace;
 
     RetryingBucket(Bucket bucket, RandomGenerator random, BucketTraffic traffic, Supplier<Restoration> restoration) {
-        this(bucket, random, traffic, restoration, Collections.synchronizedSet(new LinkedHashSet<>()));
+        this(
+                bucket,
+                random,
+                traffic,
+                restoration,
+                Collections.synchronizedSet(new LinkedHashSet<>()),
+                new UploadPace());
     }
 
     private RetryingBucket(
@@ -44,7 +51,9 @@ final class RetryingBucket implements Bucket {
             RandomGenerator random,
             BucketTraffic traffic,
             Supplier<Restoration> restoration,
-            Set<Call<?>> open) {
+            Set<Call<?>> open,
+            UploadPace pace) {
+        this.pace = pace;
         this.restoration = restoration;
         this.open = open;
         this.bucket = bucket;
@@ -55,13 +64,15 @@ final class RetryingBucket implements Bucket {
     @Override
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
         long bytes = parts.stream().mapToLong(ByteBuffer::remaining).sum();
-        return new Call<>(
-                        BucketTraffic.Request.PUT,
-                        key,
-                        bytes,
-                        () -> bucket.put(
-                                key, parts.stream().map(ByteBuffer::duplicate).toList()))
-                .start();
+        Call<Void> call = new Call<>(
+                BucketTraffic.Request.PUT,
+                key,
+                bytes,
+                () -> bucket.put(key, parts.stream().map(ByteBuffer::duplicate).toList()));
+        pace.inTurn(() -> {
+            var _ = call.start();
+        });
+        return call.result;
     }
 
     @Override
@@ -97,7 +108,7 @@ final class RetryingBucket implements Bucket {
 
     @Override
     public Bucket under(String prefix) {
-        return new RetryingBucket(bucket.under(prefix), random, traffic, restoration, open);
+        return new RetryingBucket(bucket.under(prefix), random, traffic, restoration, open, pace);
     }
 
     /** A restored cluster finds its predecessors' objects where they lie. Their keys begin with their cluster's id. */
@@ -110,7 +121,12 @@ final class RetryingBucket implements Bucket {
         return bucket;
     }
 
+    void setStarved(boolean isStarved) {
+        pace.setStarved(isStarved);
+    }
+
     void tick() {
+        pace.tick();
         for (Call<?> call : open.toArray(Call<?>[]::new)) {
             call.tick();
         }

@@ -1,0 +1,59 @@
+package quire.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import quire.model.Ticks;
+
+/** How long one thread has lately run, and waited for a core, by Linux's count. No clock can tell that wait from sleep. */
+final class StarvationMeter {
+    private static final Path OF_THIS_THREAD = Path.of("/proc/thread-self/schedstat");
+
+    private static final int WAITS_PER_RUN = 3;
+    private static final long LEAST_WAIT_NANOS = 300_000_000;
+    private static final long TICK_NANOS = Ticks.MILLIS * 1_000_000L;
+
+    private final long[] ranByTick = new long[Ticks.PER_SECOND];
+    private final long[] waitedByTick = new long[Ticks.PER_SECOND];
+
+    private int slot;
+    private long ranNanos;
+    private long waitedNanos;
+    private volatile boolean isStarved;
+
+    /** For the thread that is measured. */
+    void tick() {
+        try {
+            String[] totals = Files.readString(OF_THIS_THREAD).split(" ", 3);
+            tick(Long.parseLong(totals[0]), Long.parseLong(totals[1]));
+        } catch (IOException noCount) {
+            tick(ranNanos, waitedNanos);
+        }
+    }
+
+    void tick(long ranEverNanos, long waitedEverNanos) {
+        slot = (slot + 1) % Ticks.PER_SECOND;
+        ranByTick[slot] = ranEverNanos - ranNanos;
+        waitedByTick[slot] = waitedEverNanos - waitedNanos;
+        ranNanos = ranEverNanos;
+        waitedNanos = waitedEverNanos;
+
+        long ran = Arrays.stream(ranByTick).sum();
+        isStarved = Arrays.stream(waitedByTick).sum() > Math.max(LEAST_WAIT_NANOS, WAITS_PER_RUN * ran);
+    }
+
+    /** Between two ticks, in the last ten. Its own work counts only where that has put a tick off. For the measured thread. */
+    long longestWaitMicros() {
+        long longest = 0;
+        for (int i = 0; i < Ticks.PER_SECOND; i++) {
+            longest = Math.max(longest, waitedByTick[i] + Math.max(0, ranByTick[i] - TICK_NANOS));
+        }
+        return longest / 1000;
+    }
+
+    /** Whether it waits far longer than it runs, which takes several busy threads for each core. Any thread may ask. */
+    boolean isStarved() {
+        return isStarved;
+    }
+}

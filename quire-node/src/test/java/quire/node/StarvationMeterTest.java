@@ -1,0 +1,52 @@
+package quire.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quire.model.Ticks;
+
+class StarvationMeterTest {
+    private final StarvationMeter meter = new StarvationMeter();
+
+    private long ranNanos;
+    private long waitedNanos;
+
+    @ParameterizedTest
+    @CsvSource({"9, 62, true", "72, 17, false", "40, 60, false", "0, 4, false"})
+    void aThreadStarvesIfItHasLatelyWaitedLongAndFarLongerThanItRan(
+            long ranMillis, long waitedMillis, boolean starves) {
+        ticks(100, 90, 1);
+
+        ticks(Ticks.PER_SECOND, ranMillis, waitedMillis);
+
+        assertThat(meter.isStarved()).isEqualTo(starves);
+    }
+
+    @Test
+    void starvationIsForgottenAfterASecond() {
+        ticks(100, 5, 500);
+
+        ticks(Ticks.PER_SECOND, 5, 1);
+
+        assertThat(meter.isStarved()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 3, 3", "10, 80, 80", "700, 50, 650"})
+    void onlyWaitsAndWorkThatPutsATickOffHoldAThreadUp(long ranMillis, long waitedMillis, long heldUpMillis) {
+        ticks(1, ranMillis, waitedMillis);
+        ticks(5, 1, 1);
+
+        assertThat(meter.longestWaitMicros()).isEqualTo(1000 * heldUpMillis);
+    }
+
+    private void ticks(int count, long ranMillis, long waitedMillis) {
+        for (int i = 0; i < count; i++) {
+            ranNanos += ranMillis * 1_000_000;
+            waitedNanos += waitedMillis * 1_000_000;
+            meter.tick(ranNanos, waitedNanos);
+        }
+    }
+}

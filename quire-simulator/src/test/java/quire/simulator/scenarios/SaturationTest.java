@@ -1,0 +1,132 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.NodeCondition;
+import quire.simulator.PlainProducer;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.simulator.Skew;
+
+/** One node's links or cores are full, and nothing has failed. */
+class SaturationTest {
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(5).pool(2, 1).start();
+    private final List<SimulatedPartition> partitions = IntStream.range(0, 20)
+            .mapToObj(tenant -> cluster.createPartition("tenant" + tenant + ".events"))
+            .toList();
+    private final SimulatedNode busy = cluster.node(4);
+    private final List<Integer> firstEpochs;
+
+    SaturationTest() {
+        cluster.runFor(ofSeconds(15));
+        firstEpochs = epochs();
+    }
+
+    @Test
+    void entriesThatWaitSecondsForAFullLinkChangeNoLeaderAndAreStoredOnceInOrder() {
+        List<SimulatedPartition> led =
+                partitions.stream().filter(one -> one.leader() == busy).toList();
+        List<PlainProducer> producers = fillLinks(led);
+
+        cluster.runUntil(() -> producers.stream().allMatch(one -> one.unacknowledged() == 0), ofSeconds(100));
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+        assertThat(producers).isNotEmpty().allMatch(one -> one.refusals().isEmpty());
+        cluster.network().limitLinksOf(busy, 0);
+        for (SimulatedPartition partition : led) {
+            assertThat(partition.consumeAll())
+                    .map(text -> Integer.parseInt(text.split(" ", 2)[0]))
+                    .isEqualTo(IntStream.range(0, 4).boxed().toList());
+        }
+    }
+
+    @Test
+    void aNodeWhoseDiskHangsIsDemotedThoughItsLinksAreFull() {
+        busy.slowDisk(ofSeconds(60));
+        fillLinks(partitions);
+
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(busy.condition()).isEqualTo(NodeCondition.STALLED_DISK);
+    }
+
+    @Test
+    void consumersOfFreshMessagesThatFillALinkChangeNoLeader() {
+        cluster.network().limitLinksOf(busy, 30_000);
+
+        for (int fetch = 0; fetch < 20; fetch++) {
+            busy.reportSentToClients(50 << 20);
+            cluster.runFor(ofSeconds(3));
+        }
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, 600})
+    void aNodeThatIsOnlyShortOfCpuKeepsItsJournals(int waitMillis) {
+        Skew.quiet(cluster, partitions.subList(0, 10));
+        busy.reportWaitsForCpu(ofMillis(waitMillis));
+
+        runInSlices(ofMillis(waitMillis), ofSeconds(45));
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
+    @Test
+    void shortWaitsForCpuDoNotExcuseLongPauses() {
+        Skew.quiet(cluster, partitions.subList(0, 10));
+        busy.reportWaitsForCpu(ofMillis(20));
+
+        runInSlices(ofMillis(600), ofSeconds(8));
+
+        assertThat(busy.journalsLed()).isZero();
+    }
+
+    @Test
+    void aPauseOfTheControllersOwnNodeIsNotTakenForBrokenLinks() {
+        Skew.quiet(cluster, partitions);
+        SimulatedNode controller = cluster.activeController();
+
+        controller.pause();
+        cluster.runFor(ofMillis(1450));
+        controller.resume();
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(controller.condition()).isEqualTo(NodeCondition.HEALTHY);
+    }
+
+    /** Each message takes three seconds to cross. */
+    private List<PlainProducer> fillLinks(List<SimulatedPartition> written) {
+        cluster.network().limitLinksOf(busy, 10_000);
+        List<PlainProducer> producers = written.stream()
+                .map(one -> new PlainProducer(one, ofSeconds(120)))
+                .toList();
+        producers.forEach(producer -> IntStream.range(0, 4).forEach(_ -> producer.offer("x".repeat(30_000))));
+        return producers;
+    }
+
+    private void runInSlices(Duration pause, Duration length) {
+        for (Duration end = cluster.elapsed().plus(length); cluster.elapsed().compareTo(end) < 0; ) {
+            busy.pause();
+            cluster.runFor(pause);
+            busy.resume();
+            cluster.runFor(ofMillis(50));
+        }
+    }
+
+    private List<Integer> epochs() {
+        return cluster.topology().journals().stream().map(JournalRow::epoch).toList();
+    }
+}
