@@ -2,6 +2,7 @@ package quire.admin;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -10,6 +11,14 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 public abstract class ClientFactory {
     /** These, with where the cluster is and how to log in. */
     protected abstract Map<String, Object> settings(Map<String, Object> defaults);
+
+    /** Called before {@link NodeCalls} takes in a reply, whose size a tenant may have chosen. It may wait, or refuse by throwing. */
+    protected void makeRoomFor(int replyBytes) {}
+
+    /** Tells the names of topics that exist, and that the login may describe. */
+    protected Predicate<String> visibleTopics(Admin admin) throws InterruptedException {
+        return Answers.await(admin.listTopics().names())::contains;
+    }
 
     public Admin admin() {
         return Admin.create(adminSettings());

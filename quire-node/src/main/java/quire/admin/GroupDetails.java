@@ -1,20 +1,20 @@
 package quire.admin;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ConsumerGroupDescription;
-import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.jspecify.annotations.Nullable;
 import quire.http.ApiException;
 import quire.kafka.api.query.MessageCount;
+import quire.kafka.names.TopicNames;
 
 /** A consumer group's members, offsets and lag. */
 public record GroupDetails(
@@ -26,10 +26,25 @@ public record GroupDetails(
         List<Member> members,
         List<Partition> partitions) {
 
-    public record Member(String id, String client, String host) {}
+    public record Member(String id, String client, String host) {
+        /** Clients choose their ids, of up to 32 KiB. */
+        private static final int LONGEST_ID = 400;
+
+        public Member {
+            id = shortened(id);
+            client = shortened(client);
+        }
+
+        /** A member's id ends in its unique part. */
+        private static String shortened(String id) {
+            return id.length() <= LONGEST_ID
+                    ? id
+                    : id.substring(0, LONGEST_ID / 2) + "..." + id.substring(id.length() - LONGEST_ID / 2);
+        }
+    }
 
     /**
-     * @param committed null if the group has committed nothing here
+     * @param committed null if the group has committed nothing here, or a negative offset
      * @param lag the messages that are still retained and not yet committed
      * @param member the id of the member that reads it now, if any
      */
@@ -41,17 +56,48 @@ public record GroupDetails(
             long lag,
             @Nullable String member) {}
 
-    public static GroupDetails fetch(Admin admin, String group) throws InterruptedException {
-        ConsumerGroupDescription description = describe(admin, group);
-        Map<TopicPartition, String> readers = new HashMap<>();
-        for (MemberDescription member : description.members()) {
-            member.assignment().topicPartitions().forEach(partition -> readers.put(partition, member.consumerId()));
+    public static GroupDetails fetch(Admin admin, ClientFactory clients, String group) throws InterruptedException {
+        try (var calls = new GroupCalls(admin, clients)) {
+            // Before the ends, so that a busy group can't seem to be ahead of them.
+            var commits = calls.commits(group);
+            GroupMembers members = calls.members(group).orElseThrow(() -> noSuchGroup(group));
+            Set<String> topics =
+                    commits.keySet().stream().map(TopicPartition::topic).collect(Collectors.toCollection(HashSet::new));
+            if (!members.members().isEmpty()) {
+                Predicate<String> isVisible = clients.visibleTopics(admin);
+                members.members()
+                        .forEach(each -> each.assignment().forEach((topic, _) -> {
+                            if (topic.length() <= TopicNames.LONGEST
+                                    && !topics.contains(topic)
+                                    && isVisible.test(topic)) {
+                                topics.add(topic);
+                            }
+                        }));
+            }
+            return measure(admin, group, members, commits, PartitionCounts.fetch(admin, topics));
         }
-        // Before the ends, so that a busy group can't seem to be ahead of them.
-        Map<TopicPartition, Long> committed = Offsets.committed(admin, group);
-        Set<TopicPartition> all = new TreeSet<>(Offsets.ORDER);
-        all.addAll(committed.keySet());
-        all.addAll(readers.keySet());
+    }
+
+    private static GroupDetails measure(
+            Admin admin,
+            String group,
+            GroupMembers description,
+            Map<TopicPartition, OffsetFetchResponsePartitions> commits,
+            PartitionCounts existing)
+            throws InterruptedException {
+        Map<TopicPartition, String> readers = new HashMap<>();
+        description
+                .members()
+                .forEach(each -> each.assignment().forEach((topic, partition) -> {
+                    if (existing.has(topic, partition)) {
+                        readers.put(
+                                new TopicPartition(topic, partition),
+                                each.member().id());
+                    }
+                }));
+        Map<TopicPartition, Long> committed = Offsets.of(commits);
+        Set<TopicPartition> all = new HashSet<>(readers.keySet());
+        existing.all().filter(commits::containsKey).forEach(all::add);
         Map<TopicPartition, Long> lags =
                 Offsets.at(at -> MessageCount.from(committed.getOrDefault(at, 0L)), admin, all);
         List<Partition> partitions = Offsets.at(OffsetSpec.latest(), admin, all).entrySet().stream()
@@ -65,11 +111,11 @@ public record GroupDetails(
         return new GroupDetails(
                 group,
                 Answers.word(description.type()),
-                Answers.word(description.groupState()),
-                description.coordinator().id(),
+                Answers.word(description.state()),
+                description.coordinator(),
                 partitions.stream().mapToLong(Partition::lag).sum(),
                 description.members().stream()
-                        .map(member -> new Member(member.consumerId(), member.clientId(), member.host()))
+                        .map(GroupMembers.Assigned::member)
                         .toList(),
                 partitions);
     }
@@ -83,15 +129,5 @@ public record GroupDetails(
         return new ApiException(
                 ApiException.CONFLICT,
                 "group " + group + " has members; stop them first (`quire group describe " + group + "` lists them)");
-    }
-
-    private static ConsumerGroupDescription describe(Admin admin, String group) throws InterruptedException {
-        try {
-            return Objects.requireNonNull(
-                    Answers.await(admin.describeConsumerGroups(List.of(group)).all())
-                            .get(group));
-        } catch (GroupIdNotFoundException e) {
-            throw noSuchGroup(group);
-        }
     }
 }

@@ -11,6 +11,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import quire.http.ApiException;
 
@@ -18,7 +20,7 @@ import quire.http.ApiException;
  * Moves the committed offsets of a group that has no members.
  *
  * @param place see {@link Offsets#ofPlace}
- * @param topics none for wherever the group has committed
+ * @param topics none for those in which the group has committed
  * @param onlyPartitions none for all
  * @param backOnly skips nothing: it leaves a partition that is behind the place, and begins one with no commit at its start
  */
@@ -32,13 +34,19 @@ public record GroupSeek(
     public record Move(
             String topic, int partition, @Nullable Long from, long to) {}
 
-    public List<Move> run(Admin admin) throws InterruptedException {
-        Map<TopicPartition, OffsetAndMetadata> commits = Offsets.commits(admin, group);
+    public List<Move> run(Admin admin, ClientFactory clients) throws InterruptedException {
+        try (var calls = new GroupCalls(admin, clients)) {
+            return run(admin, calls);
+        }
+    }
+
+    private List<Move> run(Admin admin, GroupCalls calls) throws InterruptedException {
+        var commits = calls.commits(group);
         Map<TopicPartition, Long> committed = Offsets.of(commits);
         var moves = new ArrayList<Move>();
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
 
-        Set<TopicPartition> partitions = partitions(admin, committed.keySet());
+        Set<TopicPartition> partitions = partitions(admin, commits.keySet());
         Map<TopicPartition, Long> targets = Offsets.ofPlace(place, admin, partitions);
         if (backOnly) {
             Map<TopicPartition, Long> unread = Offsets.at(OffsetSpec.earliest(), admin, partitions);
@@ -48,14 +56,18 @@ public record GroupSeek(
         targets.forEach((at, offset) -> {
             moves.add(new Move(at.topic(), at.partition(), committed.get(at), offset));
             // A commit keeps its epoch, by which Java's consumer notices that messages before it were lost.
-            if (!backOnly || !(commits.get(at) instanceof OffsetAndMetadata commit)) {
+            if (!backOnly
+                    || !(commits.get(at) instanceof OffsetFetchResponsePartitions commit)
+                    || commit.committedOffset() < 0) {
                 offsets.put(at, new OffsetAndMetadata(offset));
-            } else if (offset < commit.offset()) {
-                offsets.put(at, new OffsetAndMetadata(offset, commit.leaderEpoch(), ""));
+            } else if (offset < commit.committedOffset()) {
+                offsets.put(
+                        at,
+                        new OffsetAndMetadata(offset, RequestUtils.getLeaderEpoch(commit.committedLeaderEpoch()), ""));
             }
         });
         if (!dryRun && offsets.isEmpty()) {
-            requireNoMembers(admin);
+            requireNoMembers(calls);
         } else if (!dryRun) {
             try {
                 Answers.await(admin.alterConsumerGroupOffsets(group, offsets).all());
@@ -67,15 +79,24 @@ public record GroupSeek(
     }
 
     /** They may be beyond their commits, so the operator mustn't hear that there was nothing to move. */
-    private void requireNoMembers(Admin admin) throws InterruptedException {
-        if (Answers.await(admin.describeConsumerGroups(List.of(group)).all()).values().stream()
-                .anyMatch(found -> !found.members().isEmpty())) {
+    private void requireNoMembers(GroupCalls calls) throws InterruptedException {
+        if (calls.members(group).stream().anyMatch(found -> !found.members().isEmpty())) {
             throw GroupDetails.stillActive(group);
         }
     }
 
     private Set<TopicPartition> partitions(Admin admin, Set<TopicPartition> committed) throws InterruptedException {
-        Set<TopicPartition> partitions = new HashSet<>(topics.isEmpty() ? committed : Set.of());
+        Set<TopicPartition> partitions = new HashSet<>();
+        if (topics.isEmpty()) {
+            PartitionCounts.fetch(
+                            admin,
+                            committed.stream()
+                                    .map(TopicPartition::topic)
+                                    .distinct()
+                                    .toList())
+                    .all()
+                    .forEach(partitions::add);
+        }
         for (String topic : topics) {
             TopicDetails.describe(admin, topic)
                     .partitions()

@@ -1,97 +1,48 @@
 package quire.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 import quire.http.ApiException;
+import quire.kafka.batch.MessageWalk;
+import quire.kafka.batch.StoredRecords;
 
 /** Finds a topic's latest messages, or its first ones from some place on. It commits nothing. */
 public final class MessageSearch {
     private static final int SHOWN = 50;
-    private static final int SHOWN_BYTES = 16 << 10;
-    private static final int SHOWN_HEADERS = 32;
-    private static final int SHOWN_HEADER_BYTES = 256;
 
     /** A search of the latest messages goes back this far, in all partitions together. */
     private static final int SEARCHED_BACK = 50_000;
 
+    /** How much further each step back goes than the last, where offsets hold few messages. */
+    private static final int STEP_GROWTH = 8;
+
+    /** A step back that finds so many more messages than are wanted has gone too far. */
+    private static final int SPARE_MESSAGES = 1000;
+
     /**
-     * The start of a key, a value or a header.
-     *
-     * @param text in hexadecimal if the bytes aren't UTF-8
+     * @param finished false if time ran out, so that better matches may have been missed
+     * @param leftOlder whether older messages were left unread
+     * @param partitions how many were searched
      */
-    public record Excerpt(String text, boolean binary, int bytes, boolean cut) {
-        static @Nullable Excerpt of(byte @Nullable [] bytes, int most) {
-            if (bytes == null) {
-                return null;
-            }
-            int shown = Math.min(bytes.length, most);
-            CharBuffer text = CharBuffer.allocate(shown);
-            boolean isBinary = UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(bytes, 0, shown), text, shown == bytes.length)
-                    .isError();
-            return new Excerpt(
-                    isBinary
-                            ? HexFormat.ofDelimiter(" ").formatHex(bytes, 0, shown)
-                            : text.flip().toString(),
-                    isBinary,
-                    bytes.length,
-                    shown < bytes.length);
-        }
-    }
-
-    public record ShownHeader(String key, @Nullable Excerpt value) {}
-
-    public record Shown(
-            int partition,
-            long offset,
-            long timestamp,
-            @Nullable Excerpt key,
-            @Nullable Excerpt value,
-            List<ShownHeader> headers,
-            int headerCount) {
-        static Shown of(StoredMessage message) {
-            Header[] all = message.headers().toArray();
-            return new Shown(
-                    message.partition(),
-                    message.offset(),
-                    message.timestamp(),
-                    Excerpt.of(message.key(), SHOWN_HEADER_BYTES),
-                    Excerpt.of(message.value(), SHOWN_BYTES),
-                    Stream.of(all)
-                            .limit(SHOWN_HEADERS)
-                            .map(each -> new ShownHeader(
-                                    each.key().substring(0, Math.min(each.key().length(), SHOWN_HEADER_BYTES)),
-                                    Excerpt.of(each.value(), SHOWN_HEADER_BYTES)))
-                            .toList(),
-                    all.length);
-        }
-    }
-
-    /** @param finished false if time ran out, so that better matches may have been missed */
-    public record Result(List<Shown> messages, long examined, boolean finished) {}
+    public record Result(
+            List<ShownMessage> messages, long examined, boolean finished, boolean leftOlder, int partitions) {}
 
     private final String place;
     private final boolean wantsLatest;
     private final String text;
     private final ReadLimits limits;
-    private final NavigableSet<Shown> best;
     private long examined;
+    private boolean leftOlder;
 
     /**
      * @param place see {@link Offsets#ofPlace}. At the end, it looks back.
@@ -102,10 +53,6 @@ public final class MessageSearch {
         this.wantsLatest = place.equals("end");
         this.text = text;
         this.limits = limits;
-        Comparator<Shown> byTime = Comparator.comparingLong(Shown::timestamp)
-                .thenComparingInt(Shown::partition)
-                .thenComparingLong(Shown::offset);
-        this.best = new TreeSet<>(wantsLatest ? byTime.reversed() : byTime);
     }
 
     /** @param onlyPartitions none for all */
@@ -123,37 +70,109 @@ public final class MessageSearch {
             Map<TopicPartition, Long> ends = Offsets.at(OffsetSpec.latest(), admin, partitions);
             starts.entrySet().removeAll(ends.entrySet());
             int back = text.isEmpty() ? SHOWN : Math.max(SHOWN, SEARCHED_BACK / Math.max(1, starts.size()));
+            List<ShownMessage> best = List.of();
             for (var start : starts.entrySet()) {
                 long end = ends.getOrDefault(start.getKey(), 0L);
-                search(
-                        reader,
-                        start.getKey(),
-                        wantsLatest ? Math.max(start.getValue(), end - back) : start.getValue(),
-                        end);
+                best = merge(
+                        new ArrayDeque<>(best),
+                        wantsLatest
+                                ? latest(reader, start.getKey(), start.getValue(), end, back)
+                                : earliest(reader, start.getKey(), start.getValue(), end));
             }
-            return new Result(List.copyOf(best), examined, !limits.isOverdue());
+            return new Result(best, examined, !limits.isOverdue(), leftOlder, partitions.size());
         }
     }
 
-    private void search(TopicReader reader, TopicPartition partition, long from, long end) throws InterruptedException {
-        var matches = new AtomicInteger();
-        BooleanSupplier wantsMore = () -> (wantsLatest || matches.get() < SHOWN) && !limits.isOverdue();
-        for (long offset = from; offset < end && wantsMore.getAsBoolean(); ) {
-            offset = reader.readSome(partition, offset, end, message -> {
-                examined++;
-                if (text.isEmpty() || hasText(message.key()) || hasText(message.value())) {
-                    matches.incrementAndGet();
-                    best.add(Shown.of(message));
-                    if (best.size() > SHOWN) {
-                        best.pollLast();
-                    }
+    /** By time, but a partition's messages stay in their order, whatever times their producers gave them. */
+    private List<ShownMessage> merge(Deque<ShownMessage> some, Deque<ShownMessage> others) {
+        Comparator<ShownMessage> byTime =
+                Comparator.comparingLong(ShownMessage::timestamp).thenComparingInt(ShownMessage::partition);
+        Comparator<ShownMessage> order = Comparator.nullsLast(wantsLatest ? byTime.reversed() : byTime);
+        List<ShownMessage> merged = new ArrayList<>();
+        while (merged.size() < SHOWN && some.size() + others.size() > 0) {
+            merged.add((order.compare(some.peek(), others.peek()) < 0 ? some : others).remove());
+        }
+        return merged;
+    }
+
+    private Deque<ShownMessage> earliest(TopicReader reader, TopicPartition partition, long start, long end)
+            throws InterruptedException {
+        var stretch = new Stretch(partition, start, end);
+        stretch.readWhile(reader, read -> read.matches.size() < SHOWN);
+        examined += stretch.messages;
+        return stretch.matches;
+    }
+
+    /** Newest first. Compaction, transactions and losses leave offsets without messages, so it has to feel its way back. */
+    private Deque<ShownMessage> latest(TopicReader reader, TopicPartition partition, long start, long end, int back)
+            throws InterruptedException {
+        Deque<ShownMessage> found = new ArrayDeque<>();
+        long wanted = back;
+        long step = back;
+        long readFrom = end;
+        long tooFar = -1;
+        while (readFrom > start && wanted > 0 && found.size() < SHOWN && !limits.isOverdue()) {
+            step = Math.min(readFrom - start, tooFar < 0 ? step : Math.max(wanted, (readFrom - tooFar) / 2));
+            var stretch = new Stretch(partition, readFrom - step, readFrom);
+            long most = wanted + SPARE_MESSAGES;
+            stretch.readWhile(reader, read -> read.messages < most);
+            if (stretch.reached < readFrom && !limits.isOverdue()) {
+                tooFar = stretch.reached - SPARE_MESSAGES;
+                continue;
+            }
+            found.addAll(stretch.matches.reversed());
+            examined += stretch.messages;
+            wanted -= stretch.messages;
+            readFrom -= step;
+            tooFar = readFrom > tooFar ? tooFar : -1;
+            step = Math.min(step, Long.MAX_VALUE / STEP_GROWTH) * STEP_GROWTH;
+        }
+        leftOlder |= readFrom > start;
+        return found;
+    }
+
+    /** Some offsets of one partition, and the last matches among those that have been read. */
+    private final class Stretch {
+        final Deque<ShownMessage> matches = new ArrayDeque<>();
+        private final TopicPartition partition;
+        private final long end;
+        long reached;
+        long messages;
+
+        Stretch(TopicPartition partition, long from, long end) {
+            this.partition = partition;
+            this.reached = from;
+            this.end = end;
+        }
+
+        void readWhile(TopicReader reader, Predicate<Stretch> wantsMore) throws InterruptedException {
+            Deque<TopicReader.Batch> fetched = new ArrayDeque<>();
+            while (reached < end && wantsMore.test(this) && !limits.isOverdue()) {
+                if (fetched.poll() instanceof TopicReader.Batch batch) {
+                    reached = new MessageWalk(List.of(batch.bytes())).visit(reached, (_, message) -> {
+                        boolean isWanted = message.offset() < end && wantsMore.test(this) && !limits.isOverdue();
+                        if (isWanted) {
+                            examine(message, batch.outcome());
+                        }
+                        return isWanted;
+                    });
+                } else {
+                    fetched.addAll(reader.batchesFrom(partition, reached));
                 }
-                return wantsMore.getAsBoolean();
-            });
+            }
         }
-    }
 
-    private boolean hasText(byte @Nullable [] bytes) {
-        return bytes != null && new String(bytes, UTF_8).contains(text);
+        private void examine(StoredRecords message, TopicReader.Outcome outcome) {
+            messages++;
+            try {
+                ShownMessage.ifContaining(text, partition.partition(), message, outcome)
+                        .ifPresent(matches::add);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            if (matches.size() > SHOWN) {
+                matches.remove();
+            }
+        }
     }
 }

@@ -1,22 +1,30 @@
 package quire.admin;
 
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.memory.SimpleMemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+import quire.http.ApiException;
 
 /** Sends single requests through Kafka's network client, where its other clients can't. */
 final class NodeCalls implements AutoCloseable {
@@ -25,24 +33,72 @@ final class NodeCalls implements AutoCloseable {
 
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
+    private final Duration patience;
 
-    NodeCalls(Map<String, Object> settings) {
-        client = ClientUtils.createNetworkClient(
-                new AdminClientConfig(settings),
-                List.of(),
-                String.valueOf(settings.get("client.id")),
+    private @Nullable ApiException refusal;
+
+    NodeCalls(ClientFactory clients) {
+        var config = new AdminClientConfig(clients.adminSettings());
+        patience = Duration.ofMillis(config.getInt(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG));
+        var log = new LogContext();
+        var selector = new Selector(
+                NetworkReceive.UNLIMITED,
+                Selector.NO_IDLE_TIMEOUT_MS,
                 metrics,
-                "calls",
-                new LogContext(),
-                new ApiVersions(),
                 Time.SYSTEM,
-                1,
-                TIMEOUT_MILLIS,
-                null,
+                "calls",
+                Map.of(),
+                false,
+                false,
+                ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
+                new Replies(clients),
+                log);
+        client = new NetworkClient(
+                selector,
                 new ManualMetadataUpdater(),
-                new DefaultHostResolver(),
-                null,
-                null);
+                config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+                1,
+                BACKOFF_MILLIS,
+                BACKOFF_MILLIS,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                TIMEOUT_MILLIS,
+                TIMEOUT_MILLIS,
+                TIMEOUT_MILLIS,
+                Time.SYSTEM,
+                true,
+                new ApiVersions(),
+                log,
+                MetadataRecoveryStrategy.NONE,
+                BootstrapConfiguration.DISABLED,
+                false);
+    }
+
+    /** Asks for room as soon as a reply's size is known. */
+    private final class Replies extends SimpleMemoryPool {
+        private final ClientFactory clients;
+
+        Replies(ClientFactory clients) {
+            super(Long.MAX_VALUE, Integer.MAX_VALUE, false, null);
+            this.clients = clients;
+        }
+
+        @Override
+        public ByteBuffer tryAllocate(int bytes) {
+            try {
+                clients.makeRoomFor(bytes);
+            } catch (ApiException e) {
+                // Kafka's client only closes the connection.
+                refusal = e;
+                throw e;
+            }
+            return super.tryAllocate(bytes);
+        }
+    }
+
+    /** How long an admin client would keep trying. */
+    Duration patience() {
+        return patience;
     }
 
     AbstractResponse ask(Node node, AbstractRequest.Builder<?> request) {
@@ -56,7 +112,7 @@ final class NodeCalls implements AutoCloseable {
                             Time.SYSTEM)
                     .responseBody();
         } catch (IOException e) {
-            throw new TimeoutException("node " + node.id() + ": " + e.getMessage(), e);
+            throw refusal != null ? refusal : new TimeoutException("node " + node.id() + ": " + e.getMessage(), e);
         }
     }
 

@@ -4,17 +4,14 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import quire.input.InputException;
 
 /** Offsets of partitions from many topics, in the order that people read them. */
@@ -25,27 +22,19 @@ public final class Offsets {
     private Offsets() {}
 
     public static Map<TopicPartition, Long> committed(Admin admin, String group) throws InterruptedException {
-        return of(commits(admin, group));
-    }
-
-    /** Lost metadata can leave a commit in a partition that is gone, whose offsets a client would ask for in vain. */
-    public static Map<TopicPartition, OffsetAndMetadata> commits(Admin admin, String group)
-            throws InterruptedException {
-        var commits = new HashMap<>(
-                Answers.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
-        Set<String> topics =
-                commits.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
-        Map<String, TopicDescription> found =
-                Answers.await(admin.describeTopics(topics).allTopicNames());
-        commits.keySet()
-                .removeIf(at -> !(found.get(at.topic()) instanceof TopicDescription topic)
-                        || at.partition() >= topic.partitions().size());
-        return commits;
-    }
-
-    public static Map<TopicPartition, Long> of(Map<TopicPartition, OffsetAndMetadata> commits) {
         Map<TopicPartition, Long> offsets = new TreeMap<>(ORDER);
-        commits.forEach((partition, committed) -> offsets.put(partition, committed.offset()));
+        Answers.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+                // The admin client gives null for a negative offset.
+                .forEach((partition, commit) ->
+                        offsets.compute(partition, (_, _) -> commit == null ? null : commit.offset()));
+        return offsets;
+    }
+
+    /** Consumers take a negative offset for none. */
+    static Map<TopicPartition, Long> of(Map<TopicPartition, OffsetFetchResponsePartitions> commits) {
+        Map<TopicPartition, Long> offsets = new TreeMap<>(ORDER);
+        commits.forEach((partition, commit) -> offsets.put(partition, commit.committedOffset()));
+        offsets.values().removeIf(offset -> offset < 0);
         return offsets;
     }
 

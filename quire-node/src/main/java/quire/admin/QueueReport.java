@@ -3,12 +3,9 @@ package quire.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ShareGroupDescription;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.state.Totals;
 import quire.http.ApiException;
@@ -63,27 +60,21 @@ public record QueueReport(
     /** It leaves out those that don't exist. */
     public static List<QueueReport> fetch(Admin admin, ClientFactory clients, List<String> groups)
             throws InterruptedException {
-        var descriptions = admin.describeShareGroups(groups).describedGroups();
         List<QueueReport> reports = new ArrayList<>();
-        try (var calls = new NodeCalls(clients.adminSettings())) {
+        try (var calls = new GroupCalls(admin, clients)) {
             for (String group : groups) {
-                try {
-                    ShareGroupDescription description = Answers.await(Objects.requireNonNull(descriptions.get(group)));
-                    reports.add(
-                            of(description, new QueueDetailsClient(calls).describe(description.coordinator(), group)));
-                } catch (GroupIdNotFoundException _) {
-                    // It has been deleted since it was listed.
+                if (calls.workerCount(group).orElse(null) instanceof Integer workers) {
+                    reports.add(of(group, workers, calls.queues(group)));
                 }
             }
         }
         return reports;
     }
 
-    private static QueueReport of(ShareGroupDescription group, Map<TopicPartition, QueueStatus> queues) {
+    private static QueueReport of(String group, int workers, Map<TopicPartition, QueueStatus> queues) {
         List<OfPartition> partitions = new ArrayList<>();
         queues.forEach((name, status) -> partitions.add(new OfPartition(
                 name.topic(), name.partition(), status.startOffset(), Counts.of(List.of(status)), status.problem())));
-        return new QueueReport(
-                group.groupId(), group.members().size(), Counts.of(List.copyOf(queues.values())), partitions);
+        return new QueueReport(group, workers, Counts.of(List.copyOf(queues.values())), partitions);
     }
 }

@@ -16,12 +16,17 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import quire.http.report.PiecesReport;
 
-/** A topic's settings, and some or all of its partitions. */
+/** A topic's settings, and some or all of its partitions. The settings are null if the login may not see them. */
 public record TopicDetails(
-        String topic, String id, SortedMap<String, String> settings, int partitionCount, List<Partition> partitions) {
+        String topic,
+        String id,
+        @Nullable SortedMap<String, String> settings,
+        int partitionCount,
+        List<Partition> partitions) {
     /**
      * The leader and the offsets are null while the partition has no leader. The journal, the count of moves and the
      * pieces are only for operators.
@@ -80,13 +85,17 @@ public record TopicDetails(
                         .get(topic));
     }
 
-    private static SortedMap<String, String> settings(Admin admin, String topic) throws InterruptedException {
+    private static @Nullable SortedMap<String, String> settings(Admin admin, String topic) throws InterruptedException {
         var request = admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)));
         var settings = new TreeMap<String, String>();
-        for (Config config : Answers.await(topic, request.all()).values()) {
-            config.entries().forEach(entry -> settings.put(entry.name(), entry.value()));
+        try {
+            for (Config config : Answers.await(topic, request.all()).values()) {
+                config.entries().forEach(entry -> settings.put(entry.name(), entry.value()));
+            }
+            return settings;
+        } catch (TopicAuthorizationException _) {
+            return null;
         }
-        return settings;
     }
 
     private static boolean isLed(TopicPartitionInfo info) {

@@ -101,8 +101,13 @@ public final class HttpAuthenticator {
                 : new Logins(tls, node.broker().cluster().catalog().tenants());
     }
 
-    /** Throws or fails with an {@link ApiException} if the caller may not go on. */
-    CompletableFuture<Pass> check(Channel channel, String method, String path, HttpHeaders headers) {
+    /**
+     * Throws or fails with an {@link ApiException} if the caller may not go on.
+     *
+     * @param work ends when the request has its answer
+     */
+    CompletableFuture<Pass> check(
+            Channel channel, String method, String path, HttpHeaders headers, CompletableFuture<?> work) {
         InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         if (OPEN_PATHS.contains(path)) {
             // Or its checks would wait among strangers', and a flood of those could have it reset this node's clients.
@@ -139,7 +144,7 @@ public final class HttpAuthenticator {
                 pass -> {
                     authorise(pass, call);
                     if (pass.caller().tenant() instanceof String tenant) {
-                        tenants.admit(tenant, channel);
+                        tenants.admit(tenant, channel, work);
                     }
                     onKnown.accept(channel);
                     return pass;
@@ -195,12 +200,16 @@ public final class HttpAuthenticator {
     private static void authorise(Pass pass, String call) {
         if (!pass.caller().isUnrestricted()) {
             if (!FOR_TENANTS.contains(call)) {
-                Audit.refusal(pass.name(), pass.from().getHostAddress(), "use the HTTP API", "not an operator");
+                Audit.refusal(
+                        pass.name(), pass.from().getHostAddress(), "use the HTTP API: " + call, "not an operator");
                 throw new ApiException(ApiException.FORBIDDEN, "only an operator may do that");
             }
         } else if (!pass.caller().mayDoAnything() && !call.startsWith("GET ") && !HARMLESS_POSTS.contains(call)) {
             Audit.refusal(
-                    pass.name(), pass.from().getHostAddress(), "change something through the HTTP API", "read-only");
+                    pass.name(),
+                    pass.from().getHostAddress(),
+                    "change something through the HTTP API: " + call,
+                    "read-only");
             throw new ApiException(ApiException.FORBIDDEN, pass.name() + " is read-only");
         }
     }

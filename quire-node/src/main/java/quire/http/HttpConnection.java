@@ -106,8 +106,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             Map<String, List<String>> parameters = uri.parameters();
             byte[] body = ByteBufUtil.getBytes(request.content());
             boolean isForUs = isForUs(request.headers());
+            var work = new CompletableFuture<Boolean>();
             return doorkeeper
-                    .check(context.channel(), method, path, request.headers())
+                    .check(context.channel(), method, path, request.headers(), work)
                     .thenCompose(pass -> {
                         if (!isForUs) {
                             throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
@@ -122,7 +123,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                                 .thenApply(response -> pass.caller().isCurrent()
                                         ? response
                                         : Response.text(ApiException.UNAUTHORIZED, "the tenant has been deleted"));
-                    });
+                    })
+                    .whenComplete((_, _) -> work.complete(true));
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
         }

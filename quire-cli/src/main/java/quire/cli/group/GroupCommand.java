@@ -64,7 +64,7 @@ public final class GroupCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            GroupDetails details = GroupDetails.fetch(admin, group);
+            GroupDetails details = GroupDetails.fetch(admin, clients, group);
             output.print(details, () -> forPeople(details));
         }
 

@@ -28,7 +28,7 @@ final class GroupSeekCommand extends AdminVerb {
             description = "start, end, a time, or an offset, which is kept within what each partition holds.")
     String place;
 
-    @Option(names = "--topic", paramLabel = "TOPIC", description = "Default: wherever the group has committed.")
+    @Option(names = "--topic", paramLabel = "TOPIC", description = "Default: those in which the group has committed.")
     List<String> topics = new ArrayList<>();
 
     @Option(names = "--partition", paramLabel = "N", description = "Default: all.")
@@ -45,7 +45,8 @@ final class GroupSeekCommand extends AdminVerb {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        List<GroupSeek.Move> moves = new GroupSeek(group, place, topics, onlyPartitions, backOnly, dryRun).run(admin);
+        List<GroupSeek.Move> moves =
+                new GroupSeek(group, place, topics, onlyPartitions, backOnly, dryRun).run(admin, clients);
         var table = new Table("TOPIC", "PARTITION", "FROM", "TO");
         moves.forEach(move -> table.row(move.topic(), move.partition(), Objects.toString(move.from(), ""), move.to()));
         output.print(moves, () -> table + (dryRun ? "\nNothing was changed." : ""));

@@ -18,7 +18,11 @@ final class TopicText {
 
     static String forPeople(TopicDetails details) {
         var text = new StringBuilder("Topic " + details.topic() + " (id " + details.id() + ")\n");
-        details.settings().forEach((key, value) -> text.append("  " + key + "=" + value + "\n"));
+        if (details.settings() == null) {
+            text.append("  This login may not see its settings.\n");
+        } else {
+            details.settings().forEach((key, value) -> text.append("  " + key + "=" + value + "\n"));
+        }
         var table = new Table("PARTITION", "LEADER", "REPLICAS", "IN-SYNC", "START", "NEXT", "JOURNAL", "PIECES");
         for (TopicDetails.Partition p : details.partitions()) {
             table.row(

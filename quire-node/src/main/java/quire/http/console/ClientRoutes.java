@@ -4,20 +4,17 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import quire.admin.Answers;
-import quire.admin.ClientFactory;
 import quire.admin.GroupDetails;
 import quire.admin.GroupSeek;
 import quire.admin.MessageSearch;
@@ -44,38 +41,39 @@ public final class ClientRoutes {
     private static final Duration SEARCH_TIME = Duration.ofSeconds(8);
     private static final Duration REDRIVE_TIME = Duration.ofSeconds(20);
 
-    /** Each may hold some tens of megabytes. */
-    private static final int READERS_AT_ONCE = 3;
+    private static final int MEMBERS_SHOWN = 500;
 
     private static final int LONGEST_SEARCH_TEXT = 200;
 
     private interface Work {
-        Object run(Admin admin, ClientFactory clients) throws InterruptedException;
+        Object run(Admin admin, LoginClients clients) throws InterruptedException;
     }
 
-    record TopicView(String name, SortedMap<String, String> settings, Page<TopicDetails.Partition> list) {}
+    record TopicView(String name, @Nullable SortedMap<String, String> settings, Page<TopicDetails.Partition> list) {}
 
     record GroupView(
             String name,
             String protocol,
             String state,
             long lag,
+            int memberCount,
             List<GroupDetails.Member> members,
             List<String> topics,
             Page<GroupDetails.Partition> list) {}
 
+    /** @param hasHiddenTopics whether it also reads topics that the login may not describe, which the figures leave out */
     record QueueView(
             String name,
             int workers,
             QueueReport.Counts total,
             @Nullable String deadLetterTopic,
+            boolean hasHiddenTopics,
             Page<QueueReport.OfPartition> list) {}
 
     private final NodeView node;
     private final SharedAnswer<Inventory> everything;
     private final SharedAnswer<String> publicCertificates;
-    private final Set<String> readingTenants = ConcurrentHashMap.newKeySet();
-    private final Semaphore readers = new Semaphore(READERS_AT_ONCE, true);
+    private final LargeReads largeReads = new LargeReads();
 
     public ClientRoutes(NodeView node, SharedAnswer<Inventory> everything) {
         this.node = node;
@@ -119,14 +117,15 @@ public final class ClientRoutes {
     }
 
     public Response group(Request request) {
-        return asCaller(request, (admin, _) -> {
-            GroupDetails group = GroupDetails.fetch(admin, request.text("name"));
+        return asCaller(request, (admin, clients) -> {
+            GroupDetails group = GroupDetails.fetch(admin, clients, request.text("name"));
             return new GroupView(
                     group.group(),
                     group.protocol(),
                     group.state(),
                     group.lag(),
-                    group.members(),
+                    group.members().size(),
+                    group.members().stream().limit(MEMBERS_SHOWN).toList(),
                     group.partitions().stream()
                             .map(GroupDetails.Partition::topic)
                             .distinct()
@@ -143,8 +142,14 @@ public final class ClientRoutes {
                 request.numbers("partition"),
                 request.flag("back-only"),
                 request.flag("dry-run"));
-        return asCaller(request, (admin, _) -> {
-            List<GroupSeek.Move> moves = seek.run(admin);
+        return asCaller(request, (admin, clients) -> {
+            Caller caller = request.pass().caller();
+            // A preview commits nothing, so the Kafka port wouldn't refuse it.
+            if (seek.dryRun()
+                    && !caller.mayOnGroup(AclOperation.READ, caller.namespace().toFull(seek.group()))) {
+                throw GroupAuthorizationException.forGroupId(seek.group());
+            }
+            List<GroupSeek.Move> moves = seek.run(admin, clients);
             noteChange(request, "SeekGroup " + seek.group() + " to " + seek.place());
             return moves;
         });
@@ -161,6 +166,9 @@ public final class ClientRoutes {
                     queue.workers(),
                     queue.total(),
                     seesSettings ? Redrive.deadLetterTopic(admin, queue.group()) : null,
+                    caller.rights() != null
+                            && Inventory.take(node, caller.tenant(), caller).queues().stream()
+                                    .anyMatch(row -> row.name().equals(queue.group()) && row.hasHiddenTopics()),
                     Page.of(
                             request,
                             queue.partitions(),
@@ -192,32 +200,10 @@ public final class ClientRoutes {
     }
 
     private Response reading(Request request, Work work) {
-        if (!(request.pass().caller().tenant() instanceof String tenant)) {
-            return inTurn(request, work);
-        }
-        if (!readingTenants.add(tenant)) {
-            throw new ApiException(
-                    ApiException.TOO_MANY_REQUESTS,
-                    "this tenant is reading messages through this node already; try again");
-        }
-        try {
-            return inTurn(request, work);
-        } finally {
-            readingTenants.remove(tenant);
-        }
-    }
-
-    private Response inTurn(Request request, Work work) {
         return asCaller(request, (admin, clients) -> {
-            if (!readers.tryAcquire(SEARCH_TIME.toSeconds(), TimeUnit.SECONDS)) {
-                throw new ApiException(
-                        ApiException.UNAVAILABLE, "too many are reading messages through this node; try again");
-            }
-            try {
-                return work.run(admin, clients);
-            } finally {
-                readers.release();
-            }
+            // A small reply may inflate.
+            clients.takeTurn();
+            return work.run(admin, clients);
         });
     }
 
@@ -230,26 +216,45 @@ public final class ClientRoutes {
             throw new ApiException(
                     ApiException.FORBIDDEN, "this login has ACLs that name hosts, so the console shows it only lists");
         }
+        LargeReads.Turn turn = largeReads.turnFor(request.pass().caller().tenant());
         var clients = new LoginClients(
-                node, request.pass(), () -> publicCertificates.get().join().value());
+                node,
+                request.pass(),
+                turn,
+                () -> publicCertificates.get().join().value());
         Admin admin = clients.admin();
-        try {
+        try (turn) {
             return Response.json(work.run(admin, clients));
         } catch (KafkaException e) {
-            Throwable cause = Answers.causeOf(e);
-            int status = switch (cause) {
-                case AuthorizationException _ -> ApiException.FORBIDDEN;
-                case RetriableException _ -> ApiException.UNAVAILABLE;
-                default -> ApiException.CONFLICT;
-            };
-            throw new ApiException(
-                    status,
-                    Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()));
+            throw explain(Answers.causeOf(e));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new ApiException(ApiException.UNAVAILABLE, "the node is stopping");
         } finally {
             admin.close(Duration.ZERO);
         }
+    }
+
+    private static ApiException explain(Throwable cause) {
+        return switch (cause) {
+            case GroupAuthorizationException _ ->
+                new ApiException(
+                        ApiException.FORBIDDEN,
+                        "this login isn't authorized for that: it needs Describe to see a group, and Read to move it");
+            case TopicAuthorizationException _ ->
+                new ApiException(
+                        ApiException.FORBIDDEN,
+                        "this login isn't authorized for that: it needs Describe to see a topic, Read for its messages and offsets, and Write to redrive to it");
+            case AuthorizationException _ ->
+                new ApiException(ApiException.FORBIDDEN, "this login isn't authorized for that");
+            case RetriableException _ ->
+                new ApiException(
+                        ApiException.UNAVAILABLE,
+                        "the cluster didn't answer in time, as when a node has failed or a quota is used up; try again");
+            default ->
+                new ApiException(
+                        ApiException.CONFLICT,
+                        Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()));
+        };
     }
 }

@@ -4,22 +4,40 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.acl.AclOperation;
 import quire.admin.ClientFactory;
 import quire.http.ApiException;
 import quire.http.HttpAuthenticator;
 import quire.http.NodeView;
+import quire.kafka.Caller;
+import quire.model.metadata.Catalog;
+import quire.model.metadata.Login;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Topic;
 import quire.security.Tls;
+import quire.security.Verifier;
 
 /** Kafka clients that log in as whoever has made an HTTP request, and last for that request. */
 final class LoginClients extends ClientFactory {
     private static final int TIMEOUT_MILLIS = 10_000;
 
+    /** All the requests that a node serves at once can hold a reply of this size. */
+    private static final int SMALL_REPLY_BYTES = 128 << 10;
+
     private final Map<String, Object> own = new HashMap<>();
+    private final NodeView node;
+    private final Caller caller;
+    private final LargeReads.Turn turn;
 
     /** @param publicCertificates of the nodes, whose authority may be in no node's folder */
-    LoginClients(NodeView node, HttpAuthenticator.Pass pass, Supplier<String> publicCertificates) {
+    LoginClients(
+            NodeView node, HttpAuthenticator.Pass pass, LargeReads.Turn turn, Supplier<String> publicCertificates) {
+        this.node = node;
+        this.caller = pass.caller();
+        this.turn = turn;
         List<String> nodes = node.broker().cluster().topology().nodes().values().stream()
                 .filter(NodeInfo::isRunning)
                 .map(each -> each.address().toString())
@@ -44,9 +62,38 @@ final class LoginClients extends ClientFactory {
                 2 * TIMEOUT_MILLIS));
         if (node.tls() instanceof Tls tls) {
             own.putAll(Objects.requireNonNull(pass.login()).forJava());
+            if (node.broker().cluster().catalog().tenants().login(pass.name()) instanceof Login stored) {
+                // A tenant may have set its password for one mechanism only.
+                own.put(
+                        "sasl.mechanism",
+                        Verifier.decode(stored.verifier())
+                                .credentials()
+                                .getFirst()
+                                .scram()
+                                .mechanism());
+            }
             own.put("ssl.truststore.type", "PEM");
             own.put("ssl.truststore.certificates", tls.folder().trustedByClients() + "\n" + publicCertificates.get());
         }
+    }
+
+    @Override
+    protected void makeRoomFor(int replyBytes) {
+        if (replyBytes > SMALL_REPLY_BYTES) {
+            turn.take();
+        }
+    }
+
+    void takeTurn() {
+        turn.take();
+    }
+
+    /** An operator's client would fetch every partition of the cluster. */
+    @Override
+    protected Predicate<String> visibleTopics(Admin admin) {
+        Catalog catalog = node.syncedCatalog();
+        return name -> caller.see(catalog.topic(caller.namespace().toFull(name))) instanceof Topic topic
+                && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name());
     }
 
     @Override

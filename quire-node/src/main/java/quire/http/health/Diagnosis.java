@@ -29,6 +29,7 @@ import quire.model.metadata.Catalog;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Topic;
 import quire.quorum.QuorumStatus;
 import quire.storage.Store;
 
@@ -70,6 +71,8 @@ public final class Diagnosis {
         checkCopies(journals);
         checkSpread(journals, "host", this::hostOf);
         checkSpread(journals, "rack or zone", this::rackOf);
+        // No list of topics shows it.
+        Topic hidden = catalog.topic(Topic.GROUPS);
         return new ClusterReport(
                 !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
                 Stream.concat(grave.stream(), lesser.stream()).toList(),
@@ -77,8 +80,8 @@ public final class Diagnosis {
                 askedNode,
                 survey.current(),
                 controller,
-                hasMetadata ? catalog.topics().size() : null,
-                hasMetadata ? catalog.partitionCount() : null,
+                hasMetadata ? catalog.topics().size() - (hidden == null ? 0 : 1) : null,
+                hasMetadata ? catalog.partitionCount() - (hidden == null ? 0 : hidden.partitionCount()) : null,
                 nodes,
                 journals);
     }

@@ -2,6 +2,7 @@ package quire.http.inventory;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,25 @@ public record Inventory(
     /** @param messages counts offsets, so also those that compaction has emptied, and transactions' markers */
     public record TopicRow(String name, int partitions, long messages, long bytes) implements Row {}
 
-    /** @param lag in the partitions where it has committed */
-    public record GroupRow(String name, String state, String protocol, int members, long lag, List<String> topics)
+    /**
+     * @param lag in the topics that its members subscribe to, and wherever it has committed
+     * @param committedLag the part of that in partitions where it has committed, since some groups never do
+     */
+    public record GroupRow(
+            String name, String state, String protocol, int members, long lag, long committedLag, List<String> topics)
             implements Row {}
 
+    /** @param hasHiddenTopics whether the figures leave out topics that the caller may not describe */
     public record QueueRow(
-            String name, int workers, long waiting, long inFlight, long delayed, long dead, List<String> topics)
+            String name,
+            int workers,
+            long waiting,
+            long inFlight,
+            long delayed,
+            long dying,
+            long dead,
+            List<String> topics,
+            boolean hasHiddenTopics)
             implements Row {}
 
     public record TenantRow(String name, long topicCount, long partitions, long bytes, long groups, long lag)
@@ -67,6 +81,9 @@ public record Inventory(
 
     /** For an inventory with full names. */
     public List<TenantRow> tenants(Tenants known) {
+        // Such a group only remembers which dead letters have been redriven. Nobody is behind with the others.
+        Set<String> redrives =
+                queues.stream().map(queue -> queue.name + "-redrive").collect(Collectors.toSet());
         return List.copyOf(Stream.of(
                         known.all().stream()
                                 .filter(each -> !each.name().equals(Tenant.DEFAULTS))
@@ -74,7 +91,14 @@ public record Inventory(
                         topics.stream()
                                 .map(each ->
                                         new TenantRow(Topic.tenantOf(each.name), 1, each.partitions, each.bytes, 0, 0)),
-                        groups.stream().map(each -> new TenantRow(Topic.tenantOf(each.name), 0, 0, 0, 1, each.lag)),
+                        groups.stream()
+                                .map(each -> new TenantRow(
+                                        Topic.tenantOf(each.name),
+                                        0,
+                                        0,
+                                        0,
+                                        1,
+                                        redrives.contains(each.name) ? 0 : each.lag)),
                         queues.stream().map(each -> new TenantRow(Topic.tenantOf(each.name), 0, 0, 0, 1, each.waiting)))
                 .flatMap(rows -> rows)
                 .collect(Collectors.toMap(TenantRow::name, row -> row, TenantRow::plus))

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -28,6 +29,7 @@ final class InventoryJoin {
     private final Long2ObjectMap<InventoryShare.Span> spans = new Long2ObjectOpenHashMap<>();
     private final Map<String, GroupSummary> groups = new HashMap<>();
     private final Map<String, Map<Long, QueueStatus>> queuesByGroup = new HashMap<>();
+    private final Map<String, Long> messagesByTopic = new HashMap<>();
     private boolean lacksAPartition;
 
     InventoryJoin(Catalog catalog, Caller caller, Collection<InventoryShare> shares) {
@@ -50,6 +52,7 @@ final class InventoryJoin {
                 .filter(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic.name()))
                 .map(this::topicRow)
                 .toList();
+        topics.forEach(topic -> messagesByTopic.put(topic.name(), topic.messages()));
         return new Inventory(
                 topics,
                 groups.values().stream()
@@ -90,13 +93,31 @@ final class InventoryJoin {
                         : 0;
             }
         }
+        long uncommitted = uncommittedBy(group, topics);
         return new Inventory.GroupRow(
                 caller.namespace().toShort(group.name()),
                 group.state(),
                 group.protocol(),
                 group.members(),
+                lag + uncommitted,
                 lag,
                 List.copyOf(topics));
+    }
+
+    /** The messages in those partitions of its members' topics where it has no commit. It adds those topics to the given ones. */
+    private long uncommittedBy(GroupSummary group, Set<String> topics) {
+        Set<String> subscribed = new HashSet<>();
+        group.subscribed().forEach(id -> Optional.ofNullable(visibleTopicOf(id)).ifPresent(subscribed::add));
+        topics.addAll(subscribed);
+        long messages = subscribed.stream()
+                .mapToLong(topic -> messagesByTopic.getOrDefault(topic, 0L))
+                .sum();
+        for (long id : group.offsets().keySet()) {
+            if (subscribed.contains(visibleTopicOf(id)) && spans.get(id) instanceof InventoryShare.Span span) {
+                messages -= span.messagesFrom(0);
+            }
+        }
+        return Math.max(0, messages);
     }
 
     private Inventory.QueueRow queueRow(GroupSummary group) {
@@ -115,8 +136,11 @@ final class InventoryJoin {
                 counts.waiting(),
                 counts.inFlight(),
                 counts.delayed(),
+                counts.dying(),
                 counts.dead(),
-                List.copyOf(topics));
+                List.copyOf(topics),
+                visible.size()
+                        < queuesByGroup.getOrDefault(group.name(), Map.of()).size());
     }
 
     private @Nullable String visibleTopicOf(long partitionId) {

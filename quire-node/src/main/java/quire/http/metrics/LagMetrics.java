@@ -44,16 +44,18 @@ final class LagMetrics {
         out.flag("quire.lag.complete", all.complete(), "0 if some partitions or groups were missing from that.");
         out.gauge(
                 "quire.cluster.lag.messages",
-                all.groups().stream().mapToLong(Inventory.GroupRow::lag).sum(),
+                all.groups().stream()
+                        .mapToLong(Inventory.GroupRow::committedLag)
+                        .sum(),
                 "The lag of all consumer groups together.");
         out.gauge(
                 "quire.cluster.waiting.messages",
                 all.queues().stream().mapToLong(Inventory.QueueRow::waiting).sum(),
                 "Waiting in all queues together.");
-        largest(all.groups(), Inventory.GroupRow::lag)
+        largest(all.groups(), Inventory.GroupRow::committedLag)
                 .forEach(row -> out.gauge(
                         "quire.group.lag.messages",
-                        row.lag(),
+                        row.committedLag(),
                         "Retained and not committed, for the 20 groups that lag most.",
                         "group",
                         row.name()));

@@ -5,6 +5,17 @@ const TIMEOUT_MILLIS = 60_000;
 const TOO_MANY_REQUESTS = 429;
 const UNAUTHORIZED = 401;
 
+/** This page's own. What it shows belongs to that session, so it never acts under another that a second tab has begun. */
+let token = localStorage.getItem(TOKEN);
+
+function startAfresh() {
+  document.body.replaceChildren();
+  location.reload();
+}
+
+// A page that the browser brings back from its history has missed the other tabs' changes.
+['storage', 'pageshow'].forEach(event => addEventListener(event, () => localStorage.getItem(TOKEN) !== token && startAfresh()));
+
 async function ask(method, path, parameters, authorization, timeoutMillis = TIMEOUT_MILLIS) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
   const response = await fetch(`api/${path}?${query}`, {
@@ -22,7 +33,6 @@ async function ask(method, path, parameters, authorization, timeoutMillis = TIME
 }
 
 async function inSession(method, path, parameters, timeoutMillis) {
-  const token = localStorage.getItem(TOKEN);
   try {
     return await ask(method, path, parameters, token && `Bearer ${token}`, timeoutMillis);
   } catch (failure) {
@@ -34,8 +44,10 @@ async function inSession(method, path, parameters, timeoutMillis) {
 }
 
 function forgetSession() {
-  localStorage.removeItem(TOKEN);
-  location.reload();
+  if (localStorage.getItem(TOKEN) === token) {
+    localStorage.removeItem(TOKEN);
+  }
+  startAfresh();
 }
 
 export const needsLogin = failure => failure.status === UNAUTHORIZED;
@@ -56,7 +68,8 @@ export const order = (path, parameters) => inSession('POST', path, parameters);
 
 export async function logIn(name, password) {
   const pair = btoa(String.fromCharCode(...new TextEncoder().encode(`${name}:${password}`)));
-  localStorage.setItem(TOKEN, (await ask('POST', 'session', {}, `Basic ${pair}`)).token);
+  ({ token } = await ask('POST', 'session', {}, `Basic ${pair}`));
+  localStorage.setItem(TOKEN, token);
 }
 
 export const logOut = () => order('session/end', {}).finally(forgetSession);

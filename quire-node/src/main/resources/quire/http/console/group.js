@@ -23,8 +23,9 @@ function askToReset({ name, topics }) {
     async act(isDryRun) {
       const moves = await order('group/seek', { name, to: position.value(), topic: topic.value, partition: partition.value, 'dry-run': isDryRun });
       const columns = [{ title: 'Topic', key: 'topic' }, numeric('Partition', 'partition'), numeric('From', 'from'), numeric('To', 'to')];
+      const moved = counted(moves.filter(move => move.from !== move.to).length, 'offset');
       return [
-        isDryRun ? notice(`This would move ${counted(moves.length, 'offset')}.`) : notice(`Moved ${counted(moves.length, 'offset')}.`, 'good'),
+        isDryRun ? notice(`This would move ${moved}.`) : notice(`Moved ${moved}.`, 'good'),
         table(columns, moves.slice(0, MOVES_SHOWN)),
       ];
     },
@@ -36,7 +37,7 @@ function describe(group, sort, mayChange) {
   const clients = new Map(group.members.map(member => [member.id, member.client]));
   const columns = [
     { title: 'Topic', key: 'topic', cell: row => linkTo('topic', row.topic) },
-    { title: 'Read by', key: 'member', cell: row => clients.get(row.member) ?? faint('nobody') },
+    { title: 'Read by', key: 'member', cell: row => clients.get(row.member) ?? row.member ?? faint('nobody') },
     numeric('Partition', 'partition'),
     { ...numeric('Committed', 'committed'),
       cell: ({ topic, partition, committed }) => link(count(committed), { view: 'topic', name: topic, partition, from: Math.max(0, committed) }) },
@@ -44,11 +45,12 @@ function describe(group, sort, mayChange) {
     numeric('Lag', 'lag'),
   ];
   return [
-    figures({ Lag: count(group.lag), Members: count(group.members.length), State: stateBadge(group.state), Protocol: group.protocol }),
+    figures({ Lag: count(group.lag), Members: count(group.memberCount), State: stateBadge(group.state), Protocol: group.protocol }),
     mayChange && box('line', Object.assign(button('Reset offsets…', () => askToReset(group)), { id: 'reset', disabled: isActive }),
       isActive && faint('Stop its consumers first.')),
     group.list.total ? pagedTable(columns, group.list, sort) : empty('No offsets', 'The group has committed nothing yet.'),
     isActive && table([{ title: 'Member', key: 'id' }, { title: 'Client', key: 'client' }, { title: 'Host', key: 'host' }], group.members),
+    group.memberCount > group.members.length && faint(`${count(group.memberCount - group.members.length)} more members aren't shown.`),
   ];
 }
 

@@ -13,8 +13,8 @@ const named = view => ({ title: 'Name', key: 'name', cell: row => linkTo(view, r
 
 const reads = {
   title: 'Reads',
-  cell: ({ topics }) => box('line', topics.slice(0, TOPICS_SHOWN).map(name => linkTo('topic', name)),
-    topics.length > TOPICS_SHOWN && faint(`and ${topics.length - TOPICS_SHOWN} more`)),
+  cell: ({ topics, hasHiddenTopics }) => box('line', topics.slice(0, TOPICS_SHOWN).map(name => linkTo('topic', name)),
+    topics.length > TOPICS_SHOWN && faint(`and ${topics.length - TOPICS_SHOWN} more`), hasHiddenTopics && faint('hidden topics, not counted')),
 };
 
 const KINDS = {
@@ -37,7 +37,7 @@ const KINDS = {
   queues: {
     sort: '-waiting',
     columns: [named('queue'), reads, numeric('Workers', 'workers'), numeric('Waiting', 'waiting'), numeric('In flight', 'inFlight'),
-      numeric('Delayed', 'delayed'), numeric('Dead', 'dead')],
+      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Dead', 'dead')],
     advice: () => 'A queue appears once a worker joins a share group.',
   },
 };

@@ -48,20 +48,21 @@ function details(name, { partition, offset, key, value, headers, headerCount }) 
       headerCount > headers.length && faint(`${count(headerCount - headers.length)} more headers aren't shown.`)));
 }
 
-function results(name, { messages, examined, finished }) {
-  const { q, partition, from = 'end' } = here();
+function results(name, { messages, examined, finished, leftOlder, partitions }) {
+  const { q, from = 'end' } = here();
   const columns = [
     { title: 'Time', cell: message => moment(message.timestamp) },
     numeric('Partition', 'partition'),
     numeric('Offset', 'offset', String),
-    { title: 'Key', cell: message => preview(message.key) },
+    { title: 'Key', cell: message => [message.transaction && badge(message.transaction, 'warning'), preview(message.key)] },
     { title: 'Value', cell: message => details(name, message) },
     numeric('Size', 'value', value => size(value?.bytes ?? 0)),
   ];
-  const goesOn = partition && from !== 'end' && messages.length === PAGE_SIZE;
+  const none = leftOlder || !finished ? `None of the ${count(examined)} that were read` : 'None';
+  const goesOn = partitions === 1 && from !== 'end' && messages.length === PAGE_SIZE;
   return [
     !finished && notice('Time ran out before the search had finished. Choose a partition, or a later place.'),
-    messages.length ? box('messages', table(columns, messages)) : empty('No messages', q ? `None contains “${q}”.` : 'There are none at this place.'),
+    messages.length ? box('messages', table(columns, messages)) : empty('No messages', q ? `${none} contains “${q}”.` : finished && 'There are none at this place.'),
     box('line pager', examined > 0 && faint(`${count(messages.length)} shown of ${counted(examined, 'message')} read`),
       goesOn && link('Next', { ...here(), from: messages.reduce((last, message) => Math.max(last, message.offset), 0) + 1 }, { className: 'button' })),
   ];

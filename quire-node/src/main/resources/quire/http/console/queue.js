@@ -34,8 +34,12 @@ function askToRedrive({ name, deadLetterTopic }) {
 }
 
 function describe(queue, mayChange) {
-  const { total, list, deadLetterTopic } = queue;
+  const { total, list, deadLetterTopic, hasHiddenTopics } = queue;
+  if (hasHiddenTopics && !list.total) {
+    return empty('Its figures are hidden', 'This login may not describe the topics that it reads.');
+  }
   return [
+    hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
     figures({ Waiting: count(total.waiting), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
       'Dead so far': count(total.dead), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
     deadLetterTopic === '' && faint('It has no dead-letter topic, so messages that fail too often are dropped.'),

@@ -2,7 +2,7 @@
 import { api } from './api.js';
 import { listPanel } from './lists.js';
 import { showMessages } from './messages.js';
-import { badge, code, size } from './page.js';
+import { badge, code, faint, size } from './page.js';
 import { panel } from './panel.js';
 import { here, link, tabs } from './place.js';
 import { numeric, pagedTable, table } from './table.js';
@@ -20,7 +20,9 @@ function partitions({ name, list }) {
   ], list);
 }
 
-const settings = topic => table([{ title: 'Setting', key: 0 }, { title: 'Value', cell: ([, value]) => code(value) }], Object.entries(topic.settings));
+const settings = topic => topic.settings
+  ? table([{ title: 'Setting', key: 0 }, { title: 'Value', cell: ([, value]) => code(value) }], Object.entries(topic.settings))
+  : faint('The settings are hidden, since no ACL allows this login DescribeConfigs on the topic.');
 
 export function showTopic({ name }) {
   const describe = () => api('topic', { name, page: here().page });

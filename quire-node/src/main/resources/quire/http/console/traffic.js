@@ -3,7 +3,12 @@ import { drawChart } from './chart.js';
 import { brief, byId, byteRate, count, element } from './page.js';
 
 const SAMPLES_KEPT = 300;
+
+/** Nothing is asked for while the page is out of view. An average over that time would be drawn as if it had been measured. */
+const LONGEST_STEP_MILLIS = 10_000;
+
 const samples = [];
+let previousTime = 0;
 let previous = new Map();
 
 /** In milliseconds. Bucket i counts what took up to boundsMicros[i], and the last has no bound. */
@@ -39,6 +44,11 @@ function measure(reports) {
 }
 
 export function showTraffic(reports) {
+  if (previous.size > 0 && Date.now() - previousTime > LONGEST_STEP_MILLIS) {
+    samples.push({ time: Date.now() });
+    previous.clear();
+  }
+  previousTime = Date.now();
   const sample = previous.size > 0 && measure(reports);
   previous = new Map(reports.map(report => [report.id, report]));
   if (!sample) {

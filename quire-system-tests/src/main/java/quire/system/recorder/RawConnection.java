@@ -27,7 +27,14 @@ public final class RawConnection implements AutoCloseable {
     private final InetSocketAddress address;
     private @Nullable Socket socket;
 
+    private final int timeoutMillis;
+
     public RawConnection(String host, int port) {
+        this(host, port, TIMEOUT_MILLIS);
+    }
+
+    public RawConnection(String host, int port, int timeoutMillis) {
+        this.timeoutMillis = timeoutMillis;
         address = new InetSocketAddress(host, port);
     }
 
@@ -39,8 +46,8 @@ public final class RawConnection implements AutoCloseable {
             if (socket == null) {
                 socket = new Socket();
                 socket.setTcpNoDelay(true);
-                socket.setSoTimeout(TIMEOUT_MILLIS);
-                socket.connect(address, TIMEOUT_MILLIS);
+                socket.setSoTimeout(timeoutMillis);
+                socket.connect(address, timeoutMillis);
             }
             socket.getOutputStream()
                     .write(ByteBuffer.allocate(Integer.BYTES + body.remaining())

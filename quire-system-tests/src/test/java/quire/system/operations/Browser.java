@@ -36,7 +36,7 @@ final class Browser implements AutoCloseable {
     private final Map<Integer, CompletableFuture<JsonNode>> calls = new ConcurrentHashMap<>();
     private final List<String> errors = new CopyOnWriteArrayList<>();
     private final Process process;
-    private final WebSocket socket;
+    private WebSocket socket;
     private int lastCall;
 
     Browser() throws IOException {
@@ -55,13 +55,44 @@ final class Browser implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(profile.resolve("log").toFile()));
         Await.until("Chromium has a page", LIMIT, () -> !pageSocket().isEmpty());
-        socket = http.newWebSocketBuilder()
-                .buildAsync(URI.create(pageSocket()), new Inbox())
+        socket = connect(pageSocket());
+        prepareTab();
+    }
+
+    private WebSocket connect(String page) {
+        return http.newWebSocketBuilder()
+                .buildAsync(URI.create(page), new Inbox())
                 .join();
+    }
+
+    private void prepareTab() {
         call("Runtime.enable", Map.of());
         call("Log.enable", Map.of());
         // A test cluster's authority is its own.
         call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
+    }
+
+    /** Meanwhile the other methods act on a new tab, which is closed afterwards. */
+    void inAnotherTab(Runnable steps) {
+        WebSocket first = socket;
+        String tab = call("Target.createTarget", Map.of("url", "about:blank"))
+                .path("targetId")
+                .asText();
+        try {
+            socket = connect("ws://127.0.0.1:" + port() + "/devtools/page/" + tab);
+            prepareTab();
+            steps.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            socket = first;
+            call("Target.closeTarget", Map.of("targetId", tab));
+            call("Page.bringToFront", Map.of());
+        }
+    }
+
+    private String port() throws IOException {
+        return Files.readAllLines(profile.resolve("DevToolsActivePort")).getFirst();
     }
 
     void open(String url) {
@@ -140,9 +171,8 @@ final class Browser implements AutoCloseable {
     }
 
     private String pageSocket() throws IOException {
-        String port = Files.readAllLines(profile.resolve("DevToolsActivePort")).getFirst();
         try (var targets =
-                URI.create("http://127.0.0.1:" + port + "/json").toURL().openStream()) {
+                URI.create("http://127.0.0.1:" + port() + "/json").toURL().openStream()) {
             return JSON.readTree(targets)
                     .valueStream()
                     .filter(target -> target.get("type").asText().equals("page"))

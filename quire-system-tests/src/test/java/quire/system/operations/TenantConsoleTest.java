@@ -157,7 +157,7 @@ class TenantConsoleTest {
         browser.awaitText(".figures", "Lag\\s+100");
         browser.click("#reset");
         browser.click("dialog button:not([type])");
-        browser.awaitText("dialog", "would move 1 offset.*orders\\s+0\\s+20\\s+0");
+        browser.awaitText("dialog", "would move 2 offsets.*orders\\s+0\\s+20\\s+0");
         screenshot("reset");
         assertThat(call("GET", "api/group?name=billing", acme).body()).contains("\"committed\":20");
         browser.click("dialog .primary");
@@ -220,7 +220,7 @@ class TenantConsoleTest {
         }
 
         logIn(acme, "queues");
-        browser.awaitText("tbody", "workers\\s+jobs\\s+\\d\\s+0\\s+0\\s+0\\s+3");
+        browser.awaitText("tbody", "workers\\s+jobs\\s+\\d\\s+0\\s+0\\s+0\\s+0\\s+3");
         browser.click("tbody a");
         browser.click("#redrive");
         browser.click("dialog button:not([type])");
@@ -321,7 +321,7 @@ class TenantConsoleTest {
     }
 
     @Test
-    void aBatchThatInflatesFarIsNotOpenedInTheNode() throws Exception {
+    void onlyTheStartOfAValueThatInflatesFarIsShown() throws Exception {
         Map<String, Object> settings = SECURITY.settings(acme);
         settings.putAll(Map.of("compression.type", "zstd", "max.request.size", 30 << 20));
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
@@ -331,7 +331,8 @@ class TenantConsoleTest {
 
         assertThat(call("GET", "api/topic/messages?name=payroll&partition=1", acme)
                         .body())
-                .contains("too large to open here");
+                .contains("\"bytes\":" + (20 << 20) + ",\"cut\":true")
+                .hasSizeLessThan(20_000);
     }
 
     @Test
@@ -401,6 +402,63 @@ class TenantConsoleTest {
         browser.click("#who button");
         browser.awaitText("#login:not([hidden])", "Log in");
         assertThat(call("GET", "api/session", session).statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void everyTabClearsWhenOneLogsOut() {
+        logIn(acme, "topic?name=orders");
+        browser.awaitText("tbody tr", "order-119");
+
+        browser.inAnotherTab(() -> {
+            browser.open(address());
+            browser.click("#who button");
+            browser.awaitText("#login:not([hidden])", "Log in");
+        });
+
+        browser.awaitText("#login:not([hidden])", "Log in");
+        assertThat(browser.text("body")).doesNotContain("order");
+    }
+
+    @Test
+    void aTabThatHasMissedAnothersLoginDoesNotActAsThatTenant() throws Exception {
+        logIn(acme, "groups");
+        browser.awaitText("tbody", "shipping");
+        browser.evaluate("localStorage['quire-session'] = ("
+                + call("POST", "api/session", rival).body() + ").token");
+
+        go("topics");
+
+        browser.awaitText("tbody", "payroll");
+    }
+
+    @Test
+    void aConsumerSeesItsTopicsPartitionsButNotItsSettings() {
+        logIn(REPORTS, "topic?name=orders&tab=partitions");
+        browser.awaitText("main", "Next offset.*\\s120");
+        browser.click(".tabs a[href*=settings]");
+        browser.awaitText("main", "settings are hidden");
+        go("group?name=shipping");
+        browser.click("#reset");
+        browser.click("dialog button:not([type])");
+        browser.awaitText("dialog", "Read to move it");
+    }
+
+    @Test
+    void aLoginWithOnlyASha512PasswordBrowsesMessages() throws Exception {
+        ClientLogin strong = SECURITY.createTenants(List.of("strong")).getFirst();
+        try (Admin admin = Admin.create(SECURITY.settings(strong))) {
+            admin.createTopics(List.of(new NewTopic("notes", 1, (short) 3)))
+                    .all()
+                    .get();
+            var mechanism = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+            admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion("strong", mechanism, "long")))
+                    .all()
+                    .get();
+        }
+
+        logIn(new ClientLogin("strong", "long", null), "topic?name=notes");
+
+        browser.awaitText("main", "No messages");
     }
 
     /** The query makes it another page, which is loaded anew. */

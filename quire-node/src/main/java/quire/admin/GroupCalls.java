@@ -1,0 +1,188 @@
+package quire.admin;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
+import org.apache.kafka.common.requests.ConsumerGroupDescribeResponse;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
+import org.apache.kafka.common.requests.DescribeShareGroupOffsetsRequest;
+import org.apache.kafka.common.requests.DescribeShareGroupOffsetsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.ShareGroupDescribeRequest;
+import org.apache.kafka.common.requests.ShareGroupDescribeResponse;
+import quire.feature.queues.QueueStatus;
+import quire.kafka.QueueDetails;
+
+/**
+ * Asks a group's coordinator. Kafka's admin client would take in replies of any size, make objects for all that a member claims to be
+ * assigned, and drop negative commits. It also sends no tagged field of ours.
+ */
+final class GroupCalls implements AutoCloseable {
+    private final Admin admin;
+    private final NodeCalls calls;
+    private final List<Node> nodes = new ArrayList<>();
+
+    GroupCalls(Admin admin, ClientFactory clients) {
+        this.admin = admin;
+        this.calls = new NodeCalls(clients);
+    }
+
+    /** Empty unless it is a consumer group, of either protocol. */
+    Optional<GroupMembers> members(String group) throws InterruptedException {
+        Optional<GroupMembers> modern = ifFound(group, coordinator -> {
+            var request = new ConsumerGroupDescribeRequest.Builder(
+                    new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group)));
+            var answer = ((ConsumerGroupDescribeResponse) calls.ask(coordinator, request))
+                    .data()
+                    .groups()
+                    .getFirst();
+            Errors.forCode(answer.errorCode()).maybeThrow();
+            return GroupMembers.of(answer, coordinator.id());
+        });
+        return modern.isPresent()
+                ? modern
+                : ifFound(group, coordinator -> {
+                    var request = new DescribeGroupsRequest.Builder(
+                            new DescribeGroupsRequestData().setGroups(List.of(group)));
+                    var answer = ((DescribeGroupsResponse) calls.ask(coordinator, request))
+                            .data()
+                            .groups()
+                            .getFirst();
+                    Errors.forCode(answer.errorCode()).maybeThrow();
+                    return GroupMembers.of(answer, coordinator.id());
+                });
+    }
+
+    /** An offset may be negative, which is how kafkajs resets a group. A partition may be gone, after lost metadata. */
+    Map<TopicPartition, OffsetFetchResponsePartitions> commits(String group) throws InterruptedException {
+        var question = new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                .setGroupId(group)
+                .setTopics(null);
+        var request = OffsetFetchRequest.Builder.forTopicNames(
+                new OffsetFetchRequestData().setGroups(List.of(question)), false);
+        return ifFound(group, coordinator -> {
+                    var answer = ((OffsetFetchResponse) calls.ask(coordinator, request))
+                            .data()
+                            .groups()
+                            .getFirst();
+                    Errors.forCode(answer.errorCode()).maybeThrow();
+                    Map<TopicPartition, OffsetFetchResponsePartitions> commits = new HashMap<>();
+                    for (var topic : answer.topics()) {
+                        for (var commit : topic.partitions()) {
+                            Errors.forCode(commit.errorCode()).maybeThrow();
+                            commits.put(
+                                    new TopicPartition(topic.name(), commit.partitionIndex()), commit.setMetadata(""));
+                        }
+                    }
+                    return commits;
+                })
+                .orElse(Map.of());
+    }
+
+    /** Empty unless it is a share group. */
+    Optional<Integer> workerCount(String group) throws InterruptedException {
+        var request =
+                new ShareGroupDescribeRequest.Builder(new ShareGroupDescribeRequestData().setGroupIds(List.of(group)));
+        return ifFound(group, coordinator -> {
+            var answer = ((ShareGroupDescribeResponse) calls.ask(coordinator, request))
+                    .data()
+                    .groups()
+                    .getFirst();
+            Errors.forCode(answer.errorCode()).maybeThrow();
+            return answer.members().size();
+        });
+    }
+
+    Map<TopicPartition, QueueStatus> queues(String group) throws InterruptedException {
+        var question = new DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup()
+                .setGroupId(group)
+                .setTopics(null);
+        QueueDetails.askIn(question);
+        var request = new DescribeShareGroupOffsetsRequest.Builder(
+                new DescribeShareGroupOffsetsRequestData().setGroups(List.of(question)));
+        return ifFound(group, coordinator -> {
+                    var answer = ((DescribeShareGroupOffsetsResponse) calls.ask(coordinator, request))
+                            .data()
+                            .groups()
+                            .getFirst();
+                    Errors.forCode(answer.errorCode()).maybeThrow();
+                    Map<TopicPartition, QueueStatus> queues = new LinkedHashMap<>();
+                    for (var topic : answer.topics()) {
+                        for (var partition : topic.partitions()) {
+                            QueueDetails.in(partition)
+                                    .ifPresent(status -> queues.put(
+                                            new TopicPartition(topic.topicName(), partition.partitionIndex()), status));
+                        }
+                    }
+                    return queues;
+                })
+                .orElse(Map.of());
+    }
+
+    private <T> Optional<T> ifFound(String group, Function<Node, T> question) throws InterruptedException {
+        try {
+            return Optional.of(askCoordinator(group, question));
+        } catch (GroupIdNotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    private <T> T askCoordinator(String group, Function<Node, T> question) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + calls.patience().toNanos();
+        while (true) {
+            try {
+                return question.apply(coordinatorOf(group));
+            } catch (RetriableException e) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new TimeoutException("the coordinator of group " + group + " didn't answer", e);
+                }
+                nodes.clear();
+                Thread.sleep(NodeCalls.BACKOFF_MILLIS);
+            }
+        }
+    }
+
+    private Node coordinatorOf(String group) throws InterruptedException {
+        if (nodes.isEmpty()) {
+            nodes.addAll(Answers.await(admin.describeCluster().nodes()));
+            Collections.shuffle(nodes);
+        }
+        Node any = nodes.stream().findFirst().orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception);
+        var request =
+                new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group)));
+        var found = ((FindCoordinatorResponse) calls.ask(any, request))
+                .coordinators()
+                .getFirst();
+        Errors.forCode(found.errorCode()).maybeThrow();
+        return new Node(found.nodeId(), found.host(), found.port());
+    }
+
+    @Override
+    public void close() {
+        calls.close();
+    }
+}
