@@ -3,6 +3,7 @@ package quire.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +23,7 @@ import quire.feature.queues.QueueResult;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.kafka.cluster.TopicIds;
+import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
@@ -120,6 +123,39 @@ class ShareRequestsTest {
         assertThat(node.broker.cluster().catalog().groups().rows()).isEmpty();
 
         assertThat(ask(setting(QueueSettings.DEAD_LETTER_TOPIC, "acme.jobs"))).isEmpty();
+    }
+
+    @Test
+    void connectionOfAWorkerIsNotClosedAsIdleWhileItsLocksLast() throws IOException {
+        try (var strict = new SecureServer(
+                        new KafkaConfig.Limits(64 << 20, Duration.ofSeconds(1), Duration.ofSeconds(30)), null);
+                var worker = strict.connectAs("acme")) {
+            Uuid topic = TopicIds.of(strict.broker.createTopic("acme.jobs", 1));
+            worker.call(ShareRequests.fetch(GROUP, topic, 0), ApiMessage.class);
+            try (var idle = strict.connectAs("acme")) {
+                assertThat(idle.isClosedByServer()).isTrue();
+            }
+
+            assertThat(SecureServer.errorsIn(
+                            worker.call(ShareRequests.acknowledge(GROUP, topic, 1, List.of()), ApiMessage.class)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void coordinatorRestartsAQueueThatAnAcceptedLossHasTaken() {
+        SecureServer.commit(client, "acme.first", jobs);
+        int epoch = client.call(ShareRequests.join(GROUP, "acme.jobs"), ShareGroupHeartbeatResponseData.class)
+                .memberEpoch();
+        node.broker.change(new Change.RecordLoss(0, jobs.number() + 1, 1000));
+        queues.resultOfOrders = QueueResult.NO_QUEUE;
+
+        assertThat(ask(ShareRequests.join(GROUP, "acme.jobs").setMemberEpoch(epoch)))
+                .isEmpty();
+
+        TestServer.await(
+                "it starts at the beginning",
+                () -> queues.orders.contains(new QueueOrder(jobs.partitionId(0), QueueOrder.Verb.START, 0)));
     }
 
     private static ApiMessage setting(String name, String value) {

@@ -68,8 +68,6 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private static final int COPY_REPLY_BYTES = 1 << 20;
 
     private static final int PARTITIONS_PER_TURN = 100_000;
-    /** About what one remembered producer takes, so that a sixth of the heap bounds them all. */
-    private static final int HEAP_BYTES_PER_PRODUCER = 6 * 320;
 
     /** A running node tries its controllers five times a second, and gives up on a dial after one. */
     private static final int CALLING_MILLIS = 2000;
@@ -143,7 +141,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                 settings.get(Settings.WINDOW_BYTES),
                 (long) settings.get(Settings.CATCH_UP_MB_PER_SECOND) << 20,
                 COPY_REPLY_BYTES,
-                (int) (heapBytes / HEAP_BYTES_PER_PRODUCER),
+                (int) (heapBytes / NodeInfo.HEAP_BYTES_PER_PRODUCER),
                 PARTITIONS_PER_TURN,
                 settings.get(Settings.FAILURE_SILENCE_MS));
         this.engine = new Engine(engineConfig, this, store);

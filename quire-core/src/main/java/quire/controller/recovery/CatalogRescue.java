@@ -166,7 +166,7 @@ public final class CatalogRescue {
                     .forEach(this::takeFrom);
             rows.tenants().forEach(this::takeFrom);
             narrowAcls(rows);
-            keepDeadLetters(rows);
+            keepQueuesSafe(rows);
             noteOwners(rows);
         }
     }
@@ -223,18 +223,14 @@ public final class CatalogRescue {
         }
     }
 
-    /** A queue without a dead-letter topic drops its dead messages. */
-    private void keepDeadLetters(CatalogImage.Rows rows) {
+    private void keepQueuesSafe(CatalogImage.Rows rows) {
         Set<String> namesakes = namesakesIn(rows);
         for (GroupSettings theirs : rows.groups()) {
-            Map<String, String> values =
-                    new HashMap<>(catalog.groups().of(theirs.group()).values());
-            if (theirs.values().get(GroupSettings.DEAD_LETTER_TOPIC) instanceof String topic
-                    && !namesakes.contains(Topic.tenantOf(theirs.group()))
-                    && !topic.isEmpty()
-                    && values.getOrDefault(GroupSettings.DEAD_LETTER_TOPIC, "").isEmpty()) {
-                values.put(GroupSettings.DEAD_LETTER_TOPIC, topic);
-                groups.put(theirs.group(), new GroupSettings(theirs.group(), values));
+            GroupSettings ours =
+                    groups.getOrDefault(theirs.group(), catalog.groups().of(theirs.group()));
+            GroupSettings safer = ours.saferWith(theirs);
+            if (!namesakes.contains(Topic.tenantOf(theirs.group())) && !safer.equals(ours)) {
+                groups.put(theirs.group(), safer);
             }
         }
     }

@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -7,10 +8,13 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
+import quire.feature.queues.delivery.Window;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Range;
 import quire.model.Headroom;
@@ -21,6 +25,9 @@ import quire.spi.PieceView;
 
 /** Serves one queue on its leader: lends its messages to workers, and gets their acknowledgements into the journal. */
 final class ActiveQueue {
+    /** How long a last delivery waits for a worker that is likely to look at it. */
+    private static final long LAST_CHANCE_PATIENCE_MILLIS = 10_000;
+
     final LedQueues led;
     final Route route;
     final String group;
@@ -36,9 +43,15 @@ final class ActiveQueue {
     /** Those that found nothing here, longest first. Their claims may have ended since. */
     private final SequencedSet<QueueWorker> line = new LinkedHashSet<>(2);
 
+    /** Each worker's last acknowledgements that were taken, but answered with an error. */
+    private final Map<QueueWorker, List<Acknowledgement>> unconfirmed = new HashMap<>(0);
+
+    private final long firstOwnOffset;
     private final UpdateWriter writer = new UpdateWriter(this);
     private @Nullable DeadLetters deadLetters;
     private @Nullable DelayReader delayReader;
+    private @Nullable BucketProbe bucket;
+    private long lastChanceDueMillis = Deliveries.NEVER;
     private long settingsVersion;
     private long budgetedBytes;
     private long countedLocks;
@@ -52,6 +65,7 @@ final class ActiveQueue {
         this.committed = committed;
         this.settingsVersion = led.node.catalog().groups().version();
         this.deliveries = new Deliveries(committed.row(), led.settingsOf(group), led.nowMillis());
+        this.firstOwnOffset = deliveries.nextOffset();
     }
 
     void attach(QueueWorker worker) {
@@ -74,6 +88,7 @@ final class ActiveQueue {
 
     void detach(QueueWorker worker) {
         workers.remove(worker);
+        unconfirmed.remove(worker);
         line.remove(worker);
         worker.queues.remove(route.partitionId());
         deliveries.releaseAllOf(worker, led.nowMillis());
@@ -90,6 +105,9 @@ final class ActiveQueue {
 
     void addToLine(QueueWorker worker) {
         line.add(worker);
+        if (deliveries.needsSweeps()) {
+            stir();
+        }
     }
 
     /** Null if there is nothing to deliver just now. */
@@ -109,10 +127,13 @@ final class ActiveQueue {
         deliveries.lock(
                 lease,
                 most,
-                mayGoAlone,
+                mayGoAlone && !keepsLastChanceFrom(worker),
                 room(),
-                visibleEnd(piece),
+                new Window(readableFrom(piece, deliveries.firstReadyOffset()), visibleEnd(piece)),
                 piece.piece().gaps());
+        if (lease.isAlone()) {
+            lastChanceDueMillis = Deliveries.NEVER;
+        }
         account();
         return lease.count() == 0
                 ? null
@@ -122,6 +143,29 @@ final class ActiveQueue {
                         lease,
                         bytesPerOffset(piece),
                         deliveries.settings().readsCommitted());
+    }
+
+    /** A message shouldn't die of a delivery that lay unread in a client's buffer. */
+    private boolean keepsLastChanceFrom(QueueWorker worker) {
+        if (!deliveries.isLastChanceNext()
+                || worker.isAttentive(led.node.context.config().self().node())) {
+            return false;
+        }
+        lastChanceDueMillis = Math.min(lastChanceDueMillis, led.nowMillis() + LAST_CHANCE_PATIENCE_MILLIS);
+        if (led.nowMillis() >= lastChanceDueMillis) {
+            return false;
+        }
+        led.wakeBy(this, lastChanceDueMillis);
+        return true;
+    }
+
+    /** Where the messages begin that it can read without holding up newer ones, given the first that it wants. */
+    long readableFrom(PieceView piece, long wanted) {
+        if (!led.node.isInBucket(piece, wanted) || led.node.isInBucket(piece, deliveries.nextOffset())) {
+            return 0;
+        }
+        bucket = Objects.requireNonNullElseGet(bucket, () -> new BucketProbe(this));
+        return bucket.answersAt(wanted) ? 0 : piece.localStart();
     }
 
     /** Where the messages that it may deliver end. */
@@ -159,7 +203,7 @@ final class ActiveQueue {
             // Nothing tells it when another queue makes room.
             wakeIn(Ticks.MILLIS);
         }
-        return Math.max(unfinished == 0 ? 1 : 0, Math.min(Deliveries.MAX_UNFINISHED - unfinished, spare));
+        return Math.max(unfinished == 0 ? 1 : 0, Math.min(deliveries.room(), spare));
     }
 
     void acknowledge(
@@ -168,18 +212,55 @@ final class ActiveQueue {
         if (!deliveries.settings().allowsRenewal()
                 && acknowledgements.stream().anyMatch(each -> each.type() == Acknowledgement.Type.RENEW)) {
             result.complete(QueueResult.NO_RENEWALS);
-        } else if (deliveries.acknowledge(worker, acknowledgements, led.nowMillis())) {
-            acknowledgements.forEach(led.node.counters::count);
+        } else if (tryAcknowledge(worker, acknowledgements) || tryRepeat(worker, acknowledgements)) {
+            var _ = result.thenAccept(outcome -> {
+                if (outcome != QueueResult.OK && workers.contains(worker)) {
+                    unconfirmed.put(worker, acknowledgements);
+                }
+            });
             // Even a renewal waits for a commit, which shows that no successor has given the message to another worker.
             writer.awaitCommit(result);
             stir();
         } else {
-            result.complete(QueueResult.NOT_LOCKED);
+            result.complete(refusalOf(acknowledgements, committed, firstOwnOffset));
         }
     }
 
+    private boolean tryAcknowledge(QueueWorker worker, List<Acknowledgement> acknowledgements) {
+        boolean isValid = deliveries.acknowledge(worker, acknowledgements, led.nowMillis());
+        if (isValid) {
+            acknowledgements.forEach(led.node.counters::count);
+        }
+        return isValid;
+    }
+
+    /** A client repeats what it was told may have failed. That has ended its locks, and is still on its way into the journal. */
+    private boolean tryRepeat(QueueWorker worker, List<Acknowledgement> acknowledgements) {
+        Set<Acknowledgement> taken = Set.copyOf(unconfirmed.getOrDefault(worker, List.of()));
+        return tryAcknowledge(
+                worker,
+                acknowledgements.stream().filter(each -> !taken.contains(each)).toList());
+    }
+
+    /**
+     * For a worker without the locks. If an earlier leader may have finished the messages on this very worker's word, it isn't told that
+     * nothing has changed.
+     *
+     * @param knownFrom this leader has seen every delivery from this offset on
+     */
+    static QueueResult refusalOf(List<Acknowledgement> acknowledgements, QueueState committed, long knownFrom) {
+        List<Acknowledgement> verdicts =
+                acknowledgements.stream().filter(Acknowledgement::isFinal).toList();
+        return !verdicts.isEmpty()
+                        && verdicts.stream()
+                                .allMatch(each ->
+                                        each.to() <= knownFrom && committed.isPastDelivery(each.from(), each.to()))
+                ? QueueResult.NOT_LEADER
+                : QueueResult.NOT_LOCKED;
+    }
+
     void onMessages() {
-        if (!line.isEmpty()) {
+        if (!line.isEmpty() || deliveries.needsSweeps()) {
             stir();
         }
     }
@@ -209,7 +290,7 @@ final class ActiveQueue {
         writer.writeIfDue();
         if (committed.hasDying()) {
             deadLetters = Objects.requireNonNullElseGet(deadLetters, () -> new DeadLetters(this));
-            deadLetters.buryIfDue();
+            deadLetters.buryIfDue(piece);
         }
         if (deliveries.needsSweeps() && !workers.isEmpty()) {
             delayReader = Objects.requireNonNullElseGet(delayReader, () -> new DelayReader(this));
@@ -267,15 +348,17 @@ final class ActiveQueue {
 
     /** Why it is held up, or empty. */
     String problem() {
-        if (deadLetters != null
-                && committed.hasDying()
-                && !deadLetters.problem().isEmpty()) {
-            return deadLetters.problem();
-        }
-        return room() == 0 && deliveries.readyCount() == 0
-                ? "new messages wait until some of its %d unfinished ones are done"
-                        .formatted(deliveries.unfinishedCount())
-                : "";
+        return Stream.of(
+                        deadLetters != null && committed.hasDying() ? deadLetters.problem() : "",
+                        delayReader != null && deliveries.needsSweeps() ? delayReader.problem() : "",
+                        bucket != null && bucket.isSilent() ? "its oldest messages wait for the bucket" : "",
+                        room() == 0 && deliveries.usualReadyCount() == 0
+                                ? "new messages wait until some of its %d unfinished ones are done"
+                                        .formatted(deliveries.unfinishedCount())
+                                : "",
+                        deliveries.failures())
+                .filter(reason -> !reason.isEmpty())
+                .collect(Collectors.joining("; "));
     }
 
     /** The row may have been reset or dropped. */

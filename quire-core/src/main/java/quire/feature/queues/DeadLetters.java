@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Fate;
@@ -16,6 +15,7 @@ import quire.model.entry.BatchBytes;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.PeerCalls;
+import quire.spi.PieceView;
 
 /**
  * Finishes one queue's dying messages. Each is committed as dying, copied to the dead-letter topic, and finished only once the copy
@@ -46,7 +46,7 @@ final class DeadLetters {
         return problem;
     }
 
-    void buryIfDue() {
+    void buryIfDue(PieceView piece) {
         if (isBurying || queue.deliveries.dyingCount() == 0) {
             return;
         }
@@ -54,14 +54,17 @@ final class DeadLetters {
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());
             return;
         }
-        List<Range> dying = dyingFrom(fromOffset);
-        List<Range> due = dying.isEmpty() && fromOffset > 0 ? dyingFrom(0) : dying;
+        boolean drops = queue.deliveries.settings().deadLetterTopic().isEmpty();
+        long readable = drops ? 0 : queue.readableFrom(piece, queue.deliveries.firstDyingOffset());
+        List<Range> dying = dyingFrom(Math.max(readable, fromOffset));
+        List<Range> due = dying.isEmpty() && fromOffset > readable ? dyingFrom(readable) : dying;
         if (!due.isEmpty()) {
             isBurying = true;
-            if (queue.deliveries.settings().deadLetterTopic().isEmpty()) {
+            if (drops) {
                 var _ = drop(due).whenComplete((_, failure) -> finish(due, failure, Ticks.MILLIS));
             } else {
-                node.burials.add(queue.tenant, () -> copy(due).whenComplete((_, failure) -> finish(due, failure, 0)));
+                (node.isInBucket(piece, due.getFirst().from()) ? node.bucketReads : node.burials)
+                        .add(queue.tenant, () -> copy(due).whenComplete((_, failure) -> finish(due, failure, 0)));
             }
         }
     }
@@ -82,9 +85,19 @@ final class DeadLetters {
             }
             if (queue.refresh() != null
                     && queue.deliveries.settings().deadLetterTopic().isEmpty()) {
-                node.counters.dropped.add(bury(dying, Long.MAX_VALUE, Fate.DROPPED));
+                dying.forEach(this::dropIfAsked);
             }
         });
+    }
+
+    /** A message may have had its last delivery under other settings, or under a release that had a limit by default. */
+    private void dropIfAsked(Range range) {
+        if (range.fate() == Fate.EXHAUSTED
+                && range.deliveries() < queue.deliveries.settings().maxDeliveries()) {
+            queue.deliveries.revive(range, queue.led.nowMillis());
+        } else {
+            node.counters.dropped.add(queue.deliveries.bury(range.from(), range.to(), Fate.DROPPED));
+        }
     }
 
     private CompletableFuture<?> copy(List<Range> dying) {
@@ -181,10 +194,7 @@ final class DeadLetters {
         if (failure == null) {
             problem = "";
         } else {
-            Throwable cause = failure instanceof CompletionException && failure.getCause() instanceof Throwable inner
-                    ? inner
-                    : failure;
-            problem = "dead letters wait: " + cause.getMessage();
+            problem = "dead letters wait: " + QueueNode.wordsFor(failure);
             fromOffset = tried.getFirst().from() + 1;
             node.counters.deadLetterFailures.increment();
         }

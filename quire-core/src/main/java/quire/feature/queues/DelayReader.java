@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.DelaySweep;
 import quire.feature.queues.delivery.Timestamps;
+import quire.feature.queues.delivery.Window;
 import quire.model.Ticks;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
@@ -29,6 +30,7 @@ final class DelayReader {
     private final DelaySweep sweep;
     private boolean isReading;
     private long restsUntilMillis;
+    private String problem = "";
 
     DelayReader(ActiveQueue queue) {
         this.queue = queue;
@@ -37,7 +39,7 @@ final class DelayReader {
     }
 
     void readIfDue(PieceView piece) {
-        if (isReading || queue.deliveries.readyCount() >= AMPLE_MESSAGES || queue.room() == 0) {
+        if (isReading || queue.deliveries.usualReadyCount() >= AMPLE_MESSAGES || queue.room() == 0) {
             return;
         }
         long nowMillis = queue.led.nowMillis();
@@ -46,27 +48,44 @@ final class DelayReader {
         Topic topic = node.catalog().topicOfPartition(queue.route.partitionId());
         if (host == null || topic == null || nowMillis < restsUntilMillis) {
             queue.wakeIn(Math.max(0, restsUntilMillis - nowMillis));
-        } else if (sweep.nextStep(piece.piece().gaps().skipBack(end), host.wallMillis(), nowMillis)
-                instanceof DelaySweep.Step step) {
+            return;
+        }
+        long wallMillis = host.wallMillis();
+        var window = new Window(
+                queue.readableFrom(piece, sweep.firstWantedOffset(wallMillis)),
+                piece.piece().gaps().skipBack(end));
+        if (sweep.nextStep(window, wallMillis, nowMillis) instanceof DelaySweep.Step step) {
             isReading = true;
-            node.sweeps.add(
-                    queue.tenant,
-                    () -> node.read(host, topic, queue.route, step.offset(), READ_BYTES)
-                            .thenCompose(batches -> node.parse(
-                                    host,
-                                    () -> host.timestampsOf(
-                                            queue.tenant,
-                                            queue.route.partitionId(),
-                                            before(end, batches),
-                                            step.offset())))
-                            .whenComplete((timestamps, _) -> finish(host, step, timestamps)));
+            (node.isInBucket(piece, step.offset()) ? node.bucketReads : node.sweeps)
+                    .add(
+                            queue.tenant,
+                            () -> node.read(host, topic, queue.route, step.offset(), READ_BYTES)
+                                    .thenCompose(batches ->
+                                            node.parse(host, () -> timestampsOf(host, batches, step.offset(), end)))
+                                    .whenComplete((timestamps, failure) -> {
+                                        problem = failure == null
+                                                ? ""
+                                                : "delayed messages can't be read: " + QueueNode.wordsFor(failure);
+                                        finish(host, step, timestamps);
+                                    }));
         } else if (!queue.deliveries.delays().isEmpty()) {
-            queue.wakeIn(Math.clamp(sweep.restMillis(host.wallMillis()), 0, MAX_REST_MILLIS));
+            queue.wakeIn(Math.clamp(sweep.restMillis(wallMillis), 0, MAX_REST_MILLIS));
         }
     }
 
-    private static List<BatchBytes> before(long end, List<BatchBytes> batches) {
-        return batches.stream().takeWhile(batch -> batch.baseOffset() < end).toList();
+    /** Why the last read failed, or empty. */
+    String problem() {
+        return problem;
+    }
+
+    private Timestamps timestampsOf(QueueHost host, List<BatchBytes> batches, long from, long end) {
+        List<BatchBytes> visible =
+                batches.stream().takeWhile(batch -> batch.baseOffset() < end).toList();
+        Timestamps timestamps = host.timestampsOf(queue.tenant, queue.route.partitionId(), visible, from);
+        if (visible.isEmpty()) {
+            timestamps.reach(end);
+        }
+        return timestamps;
     }
 
     private void finish(QueueHost host, DelaySweep.Step step, @Nullable Timestamps timestamps) {

@@ -27,7 +27,7 @@ import quire.spi.PieceView;
 /** The queues of one journal that have workers or work, while this node leads it. The others are only rows in its state. */
 final class LedQueues {
     final QueueNode node;
-    final QueueBudget budget = new QueueBudget(this::committed);
+    final QueueBudget budget;
     final Drains drains = new Drains(this::queuesOf);
 
     private final JournalContext journal;
@@ -44,6 +44,7 @@ final class LedQueues {
     LedQueues(QueueNode node, JournalContext journal, ControlLog log) {
         this.node = node;
         this.journal = journal;
+        this.budget = new QueueBudget(journal, this::committed);
         this.log = log;
         this.row = journal.row();
     }
@@ -99,12 +100,6 @@ final class LedQueues {
         if (committed().find(route.pieceId(), worker.group) instanceof QueueState state) {
             activate(route, state).attach(worker);
             return QueueResult.OK;
-        }
-        if (node.context.cluster().hasAcceptedLoss()) {
-            // The row may have been lost, and its coordinator would never start it again. Duplicates are the lesser
-            // harm.
-            var _ = new OrderExecutor(this, worker.group, 0)
-                    .execute(List.of(new QueueOrder(route.partitionId(), QueueOrder.Verb.START, 0)));
         }
         return QueueResult.NO_QUEUE;
     }

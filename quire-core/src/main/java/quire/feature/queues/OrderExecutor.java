@@ -72,7 +72,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
                 queue.dyingCount(),
                 state.totals(),
                 0,
-                active == null ? "" : active.problem());
+                active == null ? queue.failures() : active.problem());
     }
 
     private CompletableFuture<QueueStatus> withAge(Topic topic, Route route, QueueStatus status) {

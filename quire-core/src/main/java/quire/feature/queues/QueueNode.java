@@ -1,7 +1,9 @@
 package quire.feature.queues;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
@@ -9,15 +11,17 @@ import quire.model.metadata.Catalog;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.NodeContext;
+import quire.spi.PieceView;
 
 /** What all of a node's queues share. */
 final class QueueNode {
     final NodeContext context;
     final QueueCounters counters = new QueueCounters();
 
-    // Apart, so that a dead-letter topic which doesn't answer holds up no delayed message.
+    // Apart, so that a dead-letter topic or a bucket which doesn't answer holds up nothing else.
     final Errands sweeps = new Errands();
     final Errands burials = new Errands();
+    final Errands bucketReads = new Errands();
 
     volatile @Nullable QueueHost host;
 
@@ -55,5 +59,17 @@ final class QueueNode {
 
     <T> CompletableFuture<T> onEngine(CompletableFuture<T> elsewhere) {
         return elsewhere.whenCompleteAsync((_, _) -> {}, context.engine());
+    }
+
+    /** Whether a read of the offset may have to wait for the bucket. */
+    boolean isInBucket(PieceView piece, long offset) {
+        return context.bucketHost() != null && offset < piece.localStart();
+    }
+
+    static String wordsFor(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException && failure.getCause() instanceof Throwable inner
+                ? inner
+                : failure;
+        return Objects.requireNonNullElseGet(cause.getMessage(), cause::toString);
     }
 }

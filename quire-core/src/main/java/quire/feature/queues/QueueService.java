@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.state.QueueState;
 import quire.model.OffsetGaps;
 import quire.model.metadata.Route;
 import quire.spi.Inbox;
@@ -103,6 +104,7 @@ public final class QueueService implements QueueDesk {
         int first = Math.floorMod(worker.turns++, Math.max(1, count));
         int wanted = claim.maxMessages;
         worker.claim = claim;
+        worker.hasWaited = false;
         for (int i = 0; i < count && wanted > 0; i++) {
             Long partitionId = claim.partitionIds.get((first + i) % count);
             ActiveQueue queue = worker.queues.get(partitionId);
@@ -116,12 +118,13 @@ public final class QueueService implements QueueDesk {
             }
             if (queue.lend(worker, wanted, loans.isEmpty()) instanceof Claim.Loan loan) {
                 loans.add(loan);
-                wanted = loan.lease().isLastChance() ? 0 : wanted - loan.lease().count();
+                wanted = loan.lease().isAlone() ? 0 : wanted - loan.lease().count();
             } else if (loans.isEmpty()) {
                 queue.addToLine(worker);
             }
         }
         boolean waits = claim.mayWait && loans.isEmpty() && refusals.isEmpty();
+        worker.hasWaited = waits;
         if (!waits && !claim.grant().complete(new Claim.Grant(loans, refusals, claim.arrivalMoment))) {
             loans.forEach(loan -> amendNow(worker, loan, List.of(), 0));
         }
@@ -158,12 +161,22 @@ public final class QueueService implements QueueDesk {
             if (worker.queues.get(partitionId) instanceof ActiveQueue queue) {
                 queue.acknowledge(worker, acknowledgements, result);
             } else {
-                boolean isLedHere =
-                        node.catalog().routeOf(partitionId) instanceof Route route && ledQueuesOf(route) != null;
-                result.complete(isLedHere ? QueueResult.NOT_LOCKED : QueueResult.NOT_LEADER);
+                result.complete(refusalOfStranger(worker, partitionId, acknowledgements));
             }
         });
         return result;
+    }
+
+    private QueueResult refusalOfStranger(
+            QueueWorker worker, long partitionId, List<Acknowledgement> acknowledgements) {
+        if (!(node.catalog().routeOf(partitionId) instanceof Route route
+                && ledQueuesOf(route) instanceof LedQueues led
+                && led.serves(route))) {
+            return QueueResult.NOT_LEADER;
+        }
+        return led.committed().find(route.pieceId(), worker.group) instanceof QueueState committed
+                ? ActiveQueue.refusalOf(acknowledgements, committed, Long.MAX_VALUE)
+                : QueueResult.NOT_LOCKED;
     }
 
     @Override

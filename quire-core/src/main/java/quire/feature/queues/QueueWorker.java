@@ -18,11 +18,23 @@ public final class QueueWorker {
     Claim claim;
 
     /** Each fetch begins with the next partition, so that a busy one starves no other. */
-    int turns;
+    long turns;
+
+    /** Whether its claim found nothing when it came. */
+    boolean hasWaited;
 
     boolean hasLeft;
 
     public QueueWorker(String group) {
         this.group = group;
+    }
+
+    /**
+     * Whether its application is likely to get the next reply, and that alone. A client asks all its nodes at once, and asks again only
+     * while none has given it anything. So a claim that has waited may be stale, and a session's first ones race with other nodes'. Nodes
+     * sit out different numbers of those.
+     */
+    boolean isAttentive(int nodeId) {
+        return (claim != null && !claim.mayWait) || (!hasWaited && turns > 1 + nodeId % 4);
     }
 }

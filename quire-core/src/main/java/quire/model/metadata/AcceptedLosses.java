@@ -48,6 +48,11 @@ public record AcceptedLosses(long offsetFloor, List<Loss> latest, boolean holdsD
         return follows(route.journal(), route, topic) || follows(METADATA, route, topic);
     }
 
+    /** Whether the topic is older than some loss. */
+    public boolean anyCameAfter(Topic topic) {
+        return latest.stream().anyMatch(loss -> topic.number() < loss.topicsBelow());
+    }
+
     private boolean follows(int journal, Route route, Topic topic) {
         int at = Collections.binarySearch(latest, new Loss(journal, 0, 0), BY_JOURNAL);
         return at >= 0 && latest.get(at).follows(route, topic);

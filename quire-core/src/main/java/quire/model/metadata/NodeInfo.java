@@ -27,6 +27,9 @@ public record NodeInfo(
     public static final Comparator<NodeInfo> FITTEST_FIRST = Comparator.comparing((NodeInfo node) -> !node.takesWork())
             .thenComparing(node -> node.takesWork() ? node.condition() : NodeCondition.HEALTHY);
 
+    /** About what one remembered producer takes, so that a sixth of the heap bounds them all. */
+    public static final int HEAP_BYTES_PER_PRODUCER = 6 * 320;
+
     public NodeInfo(Member member, Address address, String rack, Liveness liveness, Duty duty) {
         this(member, address, rack, liveness, duty, List.of(), 0, NodeCondition.HEALTHY);
     }
@@ -72,6 +75,11 @@ public record NodeInfo(
 
     public int id() {
         return member.node();
+    }
+
+    /** 0 if that isn't known. */
+    public long heapBytes() {
+        return (long) maxProducers * HEAP_BYTES_PER_PRODUCER;
     }
 
     public boolean isRunning() {

@@ -52,6 +52,7 @@ final class HostedShard implements GroupWork {
     final ShardTransactions transactions;
     final GroupTimers timers;
     final PatternTasks patterns;
+    final LostQueues lostQueues = new LostQueues();
     final long loadedNanos = System.nanoTime();
 
     private final EmbeddedGroupCoordinator library;

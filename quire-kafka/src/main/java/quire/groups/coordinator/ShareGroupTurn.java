@@ -82,11 +82,17 @@ public final class ShareGroupTurn {
     public CompletableFuture<ShareGroupHeartbeatResponseData> heartbeat(
             RequestContext context, ShareGroupHeartbeatRequestData request, int promptMillis) {
         Set<Uuid> knownTopics = new HashSet<>();
+        Map<Uuid, Set<Integer>> started = new HashMap<>();
         return write(state -> {
                     var result = state.shareGroupHeartbeat(EmbeddedGroupCoordinator.caller(context), request);
                     if (result.response().getValue().isPresent()) {
                         knownTopics.addAll(
                                 state.initializedShareGroupPartitions(groupId).keySet());
+                        takeTicket();
+                    } else if (request.memberEpoch() >= 0
+                            && shard.lostQueues.isCheckDue(
+                                    groupId, broker.cluster().acceptedLosses())) {
+                        started.putAll(state.initializedShareGroupPartitions(groupId));
                         takeTicket();
                     }
                     if (!result.records().isEmpty() && request.memberEpoch() >= 0) {
@@ -94,6 +100,11 @@ public final class ShareGroupTurn {
                         result.response().getKey().setHeartbeatIntervalMs(promptMillis);
                     }
                     return result;
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure == null && !started.isEmpty()) {
+                        LostQueues.restart(broker, groupId, ticket, started);
+                    }
                 })
                 .thenCompose(result -> result.getValue()
                         .map(wanted -> start(wanted.groupTopicPartitionData().topicsData(), knownTopics)

@@ -37,6 +37,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How long a stalled client keeps memory that others need. */
     private static final int SCARCE_STALL_SECONDS = 3;
 
+    /** The default of Java clients' {@code connections.max.idle.ms}. They notice it up to a few seconds late. */
+    private static final int CLIENTS_IDLE_SECONDS = 540;
+
     /** A client that sends a request, or reads a reply, more slowly than this is stalling. */
     private static final int LEAST_BYTES_PER_SECOND = 4096;
 
@@ -173,6 +176,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         loop.shares.leave(caller.tenant());
         outbox.clientLeft();
         visitor.left();
+        long idleSeconds = loop.seconds() - waitingSinceSeconds;
+        if (idleSeconds >= CLIENTS_IDLE_SECONDS - 3 && idleSeconds <= CLIENTS_IDLE_SECONDS + 10) {
+            intake.forEachEndpoint(Endpoint::onClosedAsIdle);
+        }
         intake.forEachEndpoint(Endpoint::closed);
         attendSoon();
     }
@@ -454,7 +461,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         long waited = loop.seconds() - waitingSinceSeconds;
         if (inbox.size() == 0) {
             return outbox.isEmpty()
-                    && waited > loop.config.limits().idleTimeout().toSeconds();
+                    && waited > loop.config.limits().idleTimeout().toSeconds()
+                    && !intake.expectsSilence();
         }
         boolean inTheWay = intake.holdsMemoryThatOthersAwait();
         return progress == Progress.NEEDS_BYTES && waited > (inTheWay ? scarceStall : stall);

@@ -19,6 +19,14 @@ public interface Endpoint {
     /** The client is asking where an epoch ended, as a consumer does just before it starts to fetch a partition here. */
     default void onEpochQuestion() {}
 
+    /** Whether the client would lose something if the connection were closed for being idle. */
+    default boolean expectsSilence() {
+        return false;
+    }
+
+    /** Just before {@link #closed}, if it had been idle for exactly as long as Java clients allow by default. Its client is likely to return. */
+    default void onClosedAsIdle() {}
+
     /** The connection is gone. Unfinished exchanges must still be finished. */
     default void closed() {}
 }

@@ -63,6 +63,10 @@ final class RequestReader {
         return lanes.getLast();
     }
 
+    boolean expectsSilence() {
+        return lanes.stream().anyMatch(lane -> lane.endpoint.expectsSilence());
+    }
+
     void forEachEndpoint(Consumer<Endpoint> action) {
         lanes.forEach(lane -> action.accept(lane.endpoint));
     }

@@ -69,6 +69,30 @@ class OldCatalogTest {
 
     @ParameterizedTest
     @EnumSource
+    void aQueueKeepsTheSaferOfEachOfItsSettings(Loss loss) {
+        cluster.createPartition("acme.jobs");
+        long tenant = tenants().idOf("acme").value();
+        var old = Map.of(GroupSettings.LOCK_MS, "5000", GroupSettings.MAX_DELIVERIES, "2");
+        order(new AdminCommand.ConfigureGroup("acme.workers", tenant, old, List.of()));
+        Runnable rollBack = cluster.backUpControllers();
+        var settings = Map.of(
+                GroupSettings.LOCK_MS,
+                "60000",
+                GroupSettings.ISOLATION,
+                "read_committed",
+                GroupSettings.DELAYS,
+                "true");
+        order(new AdminCommand.ConfigureGroup("acme.workers", tenant, settings, List.of(GroupSettings.MAX_DELIVERIES)));
+        cluster.runFor(ofSeconds(30));
+
+        suffer(loss, rollBack);
+
+        var groups = cluster.activeController().broker().cluster().catalog().groups();
+        assertThat(groups.of("acme.workers").values()).isEqualTo(settings);
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void aQueueKeepsItsDeadLetterTopic(Loss loss) {
         cluster.createPartition("acme.failed");
         Runnable rollBack = cluster.backUpControllers();

@@ -4,13 +4,17 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueBudget;
 import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueHost;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStatus;
@@ -18,20 +22,33 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.delivery.Timestamps;
+import quire.feature.queues.state.Range;
+import quire.feature.tiering.SimulatedBucket;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.TenantId;
+import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
+import quire.spi.BucketSettings;
 import quire.spi.ReadBarrier;
 
 class QueueTest {
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).start();
-    private final SimulatedPartition jobs = cluster.createPartition("jobs");
-    private final QueueWorker worker = new QueueWorker("g");
+    private SimulatedCluster cluster;
+    private SimulatedPartition jobs;
+    private QueueWorker worker = new QueueWorker("g");
 
     QueueTest() {
+        startOn(SimulatedCluster.withNodes(4));
+    }
+
+    private void startOn(Blueprint blueprint) {
+        cluster = blueprint.start();
+        jobs = cluster.createPartition("jobs");
         jobs.fill(3);
         assertThat(order("g", 1, QueueOrder.Verb.START).result()).isEqualTo(QueueResult.OK);
     }
@@ -131,6 +148,162 @@ class QueueTest {
         assertThat(order("late", 1, QueueOrder.Verb.START).result()).isEqualTo(QueueResult.OK);
     }
 
+    @Test
+    void byDefaultAMessageThatKeepsFailingKeepsComingAloneAndIsNamed() {
+        for (int delivery = 1; delivery <= 4; delivery++) {
+            assertThat(takeAndLeave()).containsExactly("0#" + delivery, "1#" + delivery, "2#" + delivery);
+        }
+        for (int delivery = 5; delivery <= 8; delivery++) {
+            assertThat(takeAndLeave()).isEmpty();
+            cluster.runFor(ofSeconds(65));
+            for (int offset = 0; offset < 3; offset++) {
+                assertThat(takeAndLeave()).containsExactly(offset + "#" + delivery);
+            }
+        }
+
+        QueueStatus status = order("g", 0, QueueOrder.Verb.DESCRIBE);
+        assertThat(status.totals().dropped()).isZero();
+        assertThat(status.problem()).isEqualTo("3 messages keep failing, the first at offset 0");
+    }
+
+    @Test
+    void dyingMessageComesAgainIfItsGroupGivesUpItsDeadLetterTopic() {
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "missing");
+        configure(QueueSettings.BACKOFF_MS, "0");
+        for (int delivery = 1; delivery <= 5; delivery++) {
+            take(worker, 1);
+            say(0, 1, Acknowledgement.Type.RELEASE);
+        }
+        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).dying()).isOne();
+
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "");
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(take(worker, 3)).containsExactly("0#6");
+    }
+
+    @Test
+    void acceptanceThatIsRepeatedToANewLeaderIsNotSaidToHaveChangedNothing() {
+        SimulatedNode leader = jobs.leader();
+        take(worker, 2);
+        say(0, 1, Acknowledgement.Type.ACCEPT);
+        leader.kill();
+        jobs.awaitLeaderOtherThan(leader);
+        worker = new QueueWorker("g");
+
+        assertThat(say(0, 1, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.NOT_LEADER);
+        assertThat(say(1, 2, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.NOT_LOCKED);
+    }
+
+    @Test
+    void delayedQueueExaminesAMessageThatCameWhileNoFetchWaited() {
+        configure(QueueSettings.DELAYS, "true");
+        configure(QueueSettings.LOCK_MS, "3600000");
+        desk().attach(new UndelayingHost(Runnable::run));
+        take(worker, 3);
+        cluster.runFor(ofSeconds(1));
+        assertThat(take(worker, 3)).hasSize(3);
+        say(0, 3, Acknowledgement.Type.ACCEPT);
+        cluster.runFor(ofSeconds(1));
+
+        jobs.fill(1);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(take(worker, 3)).containsExactly("3#1");
+    }
+
+    @Test
+    void oldMessageInABucketThatIsDownHoldsUpNoNewOne() {
+        startOn(SimulatedCluster.withNodes(3).bucket(new BucketSettings(1000, 1000, 4000, 1200, 1 << 20)));
+        take(worker, 3);
+        say(0, 1, Acknowledgement.Type.RELEASE);
+        say(1, 3, Acknowledgement.Type.ACCEPT);
+        cluster.runFor(ofSeconds(120));
+        cluster.bucket().inject(SimulatedBucket.Fault.UNAVAILABLE, 1);
+        jobs.fill(1);
+
+        assertThat(take(worker, 9)).containsExactly("3#1");
+        cluster.runFor(ofSeconds(5));
+        assertThat(take(worker, 9)).isEmpty();
+
+        cluster.bucket().heal();
+        assertThat(takeWaiting(worker, ofSeconds(20))).containsExactly("0#2");
+    }
+
+    @Test
+    void acceptanceThatIsRepeatedAfterATimeoutIsConfirmed() {
+        configure(QueueSettings.LOCK_MS, "600000");
+        take(worker, 1);
+        var accept = List.of(new Acknowledgement(0, 1, Acknowledgement.Type.ACCEPT));
+        // As the journal answers if it can't commit in time.
+        desk().acknowledge(worker, jobs.id(), accept).complete(QueueResult.UNAVAILABLE);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(say(0, 1, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.OK);
+        assertThat(say(0, 1, Acknowledgement.Type.REJECT)).isEqualTo(QueueResult.NOT_LOCKED);
+    }
+
+    @Test
+    void lastDeliveryIsKeptFromAFirstFetchThatRacesWithOtherNodes() {
+        configure(QueueSettings.MAX_DELIVERIES, "2");
+        takeAndLeave();
+
+        assertThat(takeWaiting(worker, ofSeconds(1))).isEmpty();
+        assertThat(Stream.generate(() -> takeWaiting(worker, ofSeconds(1)))
+                        .limit(4)
+                        .flatMap(List::stream))
+                .startsWith("0#2");
+    }
+
+    @Test
+    void unfinishedMessagesAreBoundedByTheNodesHeaps() {
+        // Heaps of 2 MB leave a tenant the least that it gets in a journal.
+        startOn(SimulatedCluster.withNodes(3).maxProducers(1000));
+        jobs.fill(4096);
+        int taken = 0;
+        for (String group : List.of("a", "b", "c")) {
+            order(group, 1, QueueOrder.Verb.START);
+            taken += take(new QueueWorker(group), 4096).size();
+        }
+
+        assertThat(taken).isBetween(7000, (256 << 10) / Range.BYTES);
+    }
+
+    private record UndelayingHost(Executor parser) implements QueueHost {
+        @Override
+        public long wallMillis() {
+            return 1;
+        }
+
+        @Override
+        public Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset) {
+            var timestamps = new Timestamps();
+            LongStream.range(fromOffset, batches.getLast().endOffset()).forEach(offset -> timestamps.add(offset, 0));
+            return timestamps;
+        }
+
+        @Override
+        public QueueHost.Letters deadLettersOf(
+                List<BatchBytes> batches, List<Range> dying, Aborts aborts, QueueHost.Postmark postmark) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void charge(String tenant, long readBytes, long writtenBytes) {}
+
+        @Override
+        public int debtMillis(String tenant) {
+            return 0;
+        }
+    }
+
+    private List<String> takeAndLeave() {
+        var passing = new QueueWorker("g");
+        List<String> taken = take(passing, 9);
+        desk().leave(passing);
+        return taken;
+    }
+
     private QueueDesk desk() {
         return jobs.leader().broker().service(QueueDesk.class);
     }
@@ -153,7 +326,19 @@ class QueueTest {
 
     /** Each as its offset and its count of deliveries. */
     private List<String> take(QueueWorker by, int most) {
-        return claim(by, most).loans().stream()
+        return send(claim(by, most));
+    }
+
+    private List<String> takeWaiting(QueueWorker by, Duration patience) {
+        var claim = new Claim(List.of(jobs.id()), 9, true, 0);
+        desk().claim(by, claim);
+        cluster.runFor(patience);
+        claim.withdraw();
+        return send(claim.grant().join());
+    }
+
+    private static List<String> send(Claim.Grant grant) {
+        return grant.loans().stream()
                 .filter(loan -> loan.lease().trySend())
                 .flatMap(loan -> loan.lease().deliveries().stream())
                 .flatMap(run ->

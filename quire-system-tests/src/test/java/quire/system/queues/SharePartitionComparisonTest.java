@@ -18,6 +18,7 @@ import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.delivery.Window;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.QueueRow;
@@ -97,7 +98,7 @@ class SharePartitionComparisonTest {
         private void fetch(String worker) {
             int most = quires.readyCount() > 0 ? 1 : random.nextInt(1, 8);
             var lease = new Lease(worker, 1000, () -> 0);
-            quires.lock(lease, most, true, Deliveries.MAX_UNFINISHED, endOffset, OffsetGaps.NONE);
+            quires.lock(lease, most, true, Deliveries.MAX_UNFINISHED, new Window(0, endOffset), OffsetGaps.NONE);
             assertThat(lease.trySend()).isTrue();
             Map<Long, Integer> lent = new TreeMap<>();
             lease.deliveries()

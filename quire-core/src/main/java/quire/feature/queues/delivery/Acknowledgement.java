@@ -10,4 +10,9 @@ public record Acknowledgement(long from, long to, Acknowledgement.Type type) {
         REJECT,
         RENEW
     }
+
+    /** Whether the messages are never to be delivered again. */
+    public boolean isFinal() {
+        return type != Type.RELEASE && type != Type.RENEW;
+    }
 }

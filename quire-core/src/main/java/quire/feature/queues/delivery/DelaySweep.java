@@ -16,6 +16,7 @@ import quire.feature.queues.state.Stretch;
  * delayed messages cost reads, and no memory.
  *
  * <p>A sweep reads every stretch that is due, and then new messages. Only between sweeps does the {@linkplain Delays horizon} move on.
+ * A stretch that can't be read just now stays due, and holds up no other.
  */
 public final class DelaySweep {
     static final int MAX_STRETCHES = 64;
@@ -39,38 +40,54 @@ public final class DelaySweep {
     }
 
     /** What to read next, if anything. */
-    public @Nullable Step nextStep(long endOffset, long wallMillis, long nowMillis) {
-        boolean hasBacklog = queue.nextOffset() < endOffset;
-        if (firstDue() == null
+    public @Nullable Step nextStep(Window window, long wallMillis, long nowMillis) {
+        boolean hasBacklog = queue.nextOffset() < window.to();
+        if (firstDue(window) == null
                 && (!hasBacklog || queue.delays().isEmpty() || nowMillis - sweptMillis >= BACKLOG_TURN_MILLIS)) {
             moveHorizon(wallMillis);
         }
-        if (firstDue() instanceof Stretch due) {
+        if (firstDue(window) instanceof Stretch due) {
             return new Step(due.from(), due);
         }
         return hasBacklog ? new Step(queue.nextOffset(), null) : null;
     }
 
+    /** Stretches that are due can't be joined, so it stands still if too many have been left unread. */
     private void moveHorizon(long wallMillis) {
-        if (!queue.settings().delaysDelivery()) {
-            horizon = Long.MAX_VALUE;
-        } else if (queue.delays().isEmpty() || horizon < wallMillis + LEAD_MILLIS) {
+        if (queue.delays().isEmpty()
+                || (horizon < wallMillis + LEAD_MILLIS
+                        && queue.delays().stretches().size() < 4 * MAX_STRETCHES)) {
             horizon = wallMillis + 2 * LEAD_MILLIS;
         }
     }
 
-    private @Nullable Stretch firstDue() {
+    /** Messages up to this timestamp are admitted. */
+    private long limit() {
+        return queue.settings().delaysDelivery() ? horizon : Long.MAX_VALUE;
+    }
+
+    private @Nullable Stretch firstDue(Window window) {
         for (Stretch stretch : queue.delays().stretches()) {
-            if (stretch.earliest() <= horizon) {
+            if (stretch.earliest() <= limit() && window.contains(stretch.from())) {
                 return stretch;
             }
         }
         return null;
     }
 
-    /** How long it is until a stretch must be read. */
+    /** Where the first stretch that is due, or nearly, begins. {@link Long#MAX_VALUE} if there is none. */
+    public long firstWantedOffset(long wallMillis) {
+        return queue.delays().stretches().stream()
+                .filter(each -> each.earliest() <= Math.max(limit(), wallMillis + 2 * LEAD_MILLIS))
+                .mapToLong(Stretch::from)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** How long it is until a further stretch is due. */
     public long restMillis(long wallMillis) {
         return queue.delays().stretches().stream()
+                .filter(each -> each.earliest() > limit())
                 .mapToLong(each -> each.earliest() - LEAD_MILLIS - wallMillis)
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -83,6 +100,10 @@ public final class DelaySweep {
         int index = swept == null ? stretches.size() : stretches.indexOf(swept);
         if (index < 0 || (swept == null && step.offset() != queue.nextOffset())) {
             return; // Retention has removed some of it meanwhile.
+        }
+        if (index > 0) {
+            // Messages are admitted behind another stretch, so it mustn't be joined over them.
+            horizon = limit();
         }
         var pass = new Pass(
                 swept == null ? new Stretch(step.offset(), read.endOffset, Long.MIN_VALUE, 0) : swept,
@@ -140,7 +161,7 @@ public final class DelaySweep {
                 if (offset < scope.from() || timestamp < scope.earliest()) {
                     continue;
                 }
-                if (timestamp > horizon) {
+                if (timestamp > limit()) {
                     var one = new Stretch(offset, offset + 1, timestamp, 1);
                     passedOver = passedOver == null ? one : passedOver.joinedWith(one);
                 } else if (room-- > 0) {
@@ -154,7 +175,7 @@ public final class DelaySweep {
                 }
                 seen++;
             }
-            return Math.min(scope.to(), read.endOffset);
+            return Math.max(scope.from(), Math.min(scope.to(), read.endOffset));
         }
 
         private void admit(long offset, long dueMillis) {

@@ -3,6 +3,8 @@ package quire.feature.queues.delivery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
@@ -20,6 +22,8 @@ import quire.model.OffsetGaps;
  *             ▲        │  └────▶ dying ──▶ dead-lettered or dropped
  *             └─ waiting ◀─┘
  * </pre>
+ *
+ * <p>Messages that keep failing are ready or waiting in a backlog of their own. They take turns with the others, and none of their room.
  */
 public final class Deliveries {
     /** They may lie anywhere, so one that is stuck holds up no other. */
@@ -27,21 +31,18 @@ public final class Deliveries {
 
     public static final long NEVER = Long.MAX_VALUE;
 
-    private record Wait(int deliveries, long dueMillis) {}
-
-    private record Lock(Lease lease, int deliveries, long renewedMillis) {
+    /** @param renewedUntilMillis 0 until it is renewed */
+    private record Lock(Lease lease, int deliveries, long renewedUntilMillis) {
         long expiryMillis(long nowMillis) {
-            return lease.expiryMillis(renewedMillis, nowMillis);
+            return Math.max(renewedUntilMillis, lease.expiryMillis(nowMillis));
         }
     }
 
     private final String group;
     private final long generation;
 
-    /** With the deliveries that they have had. */
-    private final OffsetMap<Integer> ready = new OffsetMap<>();
-
-    private final OffsetMap<Wait> waiting = new OffsetMap<>();
+    private final Backlog usual = new Backlog();
+    private final Backlog failing = new Backlog();
     private final OffsetMap<Lock> locked = new OffsetMap<>();
     private final OffsetMap<Fate> dying = new OffsetMap<>();
     private List<Range> changes = new ArrayList<>();
@@ -49,7 +50,9 @@ public final class Deliveries {
     private long nextOffset;
     private Delays delays;
     private boolean hasChanged;
-    private long dueMillis = NEVER;
+    private long expiryMillis = NEVER;
+    private boolean isTurnOfFailing;
+    private long nextFailingOffset;
 
     public Deliveries(QueueRow row, QueueSettings settings, long nowMillis) {
         this.group = row.group();
@@ -80,18 +83,30 @@ public final class Deliveries {
     public long startOffset() {
         long start =
                 delays.isEmpty() ? nextOffset : delays.stretches().getFirst().from();
-        for (OffsetMap<?> place : List.of(ready, waiting, locked, dying)) {
-            start = Math.min(start, place.firstOffsetOr(start));
-        }
-        return start;
+        start = Math.min(start, Math.min(usual.firstOffset(), failing.firstOffset()));
+        return Math.min(start, Math.min(locked.firstOffsetOr(start), dying.firstOffsetOr(start)));
+    }
+
+    /** {@link Long#MAX_VALUE} if none is ready. */
+    public long firstReadyOffset() {
+        return Math.min(usual.ready.firstOffsetOr(Long.MAX_VALUE), failing.ready.firstOffsetOr(Long.MAX_VALUE));
+    }
+
+    public long firstDyingOffset() {
+        return dying.firstOffsetOr(Long.MAX_VALUE);
     }
 
     public long readyCount() {
-        return ready.count();
+        return usual.ready.count() + failing.ready.count();
+    }
+
+    /** Without those that keep failing. */
+    public long usualReadyCount() {
+        return usual.ready.count();
     }
 
     public long waitingCount() {
-        return waiting.count();
+        return usual.waiting.count() + failing.waiting.count();
     }
 
     public long lockedCount() {
@@ -104,12 +119,35 @@ public final class Deliveries {
 
     /** Without those that stretches stand for. */
     public long unfinishedCount() {
-        return ready.count() + waiting.count() + locked.count() + dying.count();
+        return usual.count() + failing.count() + locked.count() + dying.count();
+    }
+
+    /** How many more messages {@link #MAX_UNFINISHED} allows. Those that may never finish don't count. */
+    public long room() {
+        return MAX_UNFINISHED - usual.count() - locked.count();
+    }
+
+    /** Names the messages that keep failing, or is empty. */
+    public String failures() {
+        long count = failing.count();
+        long first = failing.firstOffset();
+        for (OffsetMap.Run<Lock> run : locked.runs()) {
+            if (run.value().deliveries() > QueueSettings.USUAL_DELIVERIES) {
+                count += run.count();
+                first = Math.min(first, run.from());
+            }
+        }
+        if (count == 0) {
+            return "";
+        }
+        return count == 1
+                ? "the message at offset %d keeps failing".formatted(first)
+                : "%d messages keep failing, the first at offset %d".formatted(count, first);
     }
 
     /** No lock runs out, and no wait ends, before this time. */
     public long dueMillis() {
-        return dueMillis;
+        return Math.min(expiryMillis, Math.min(usual.dueMillis(), failing.dueMillis()));
     }
 
     /** Whether new messages become ready only through a {@link DelaySweep}. */
@@ -117,42 +155,69 @@ public final class Deliveries {
         return settings.delaysDelivery() || !delays.isEmpty();
     }
 
+    /** Whether a message that is first in line dies if its next delivery fails. */
+    public boolean isLastChanceNext() {
+        return Stream.of(usual, failing)
+                .anyMatch(backlog -> backlog.ready.firstAfter(0) instanceof OffsetMap.Run<Integer> run
+                        && run.value() > 0
+                        && settings.isLast(run.value() + 1));
+    }
+
     /**
-     * Locks the oldest messages that may be delivered. One that is on its last delivery goes alone, so that a message which kills
-     * its workers takes no other with it to the dead letters.
+     * Locks the oldest messages that may be delivered, or every other time one that keeps failing.
      *
-     * @param mayGoAlone false if the reply has other messages already
+     * @param mayGoAlone whether the reply may be given over to one message
      * @param room how many new messages may be examined
-     * @param endOffset where the partition ends
      */
-    public void lock(Lease lease, int most, boolean mayGoAlone, long room, long endOffset, OffsetGaps gaps) {
+    public void lock(Lease lease, int most, boolean mayGoAlone, long room, Window window, OffsetGaps gaps) {
         long wanted = Math.min(most, settings.maxLocks() - locked.count());
-        while (lease.count() < wanted && ready.firstAfter(0) instanceof OffsetMap.Run<Integer> run) {
-            boolean isLast = run.value() > 0 && run.value() + 1 >= settings.maxDeliveries();
-            if (isLast && (lease.count() > 0 || !mayGoAlone)) {
-                return;
-            }
-            long to = Math.min(run.to(), run.from() + (isLast ? 1 : wanted - lease.count()));
-            ready.remove(run.from(), to);
-            lend(lease, new Lease.Delivery(run.from(), to, run.value() + 1), isLast);
-            if (isLast) {
-                return;
+        OffsetMap.Run<Integer> retried = mayGoAlone && wanted > 0 ? nextFailing(window) : null;
+        if (retried == null || !isTurnOfFailing) {
+            lockUsual(lease, wanted, mayGoAlone, room, window, gaps);
+        }
+        if (lease.count() > 0) {
+            isTurnOfFailing = true;
+        } else if (retried != null) {
+            isTurnOfFailing = false;
+            nextFailingOffset = retried.from() + 1;
+            failing.ready.remove(retried.from(), nextFailingOffset);
+            lend(lease, retried.from(), nextFailingOffset, Math.min(retried.value() + 1, QueueSettings.UNLIMITED - 1));
+        }
+    }
+
+    private OffsetMap.@Nullable Run<Integer> nextFailing(Window window) {
+        var next = failing.ready.firstWithin(Math.max(window.from(), nextFailingOffset), window.to());
+        return next != null ? next : failing.ready.firstWithin(window.from(), window.to());
+    }
+
+    private void lockUsual(Lease lease, long wanted, boolean mayGoAlone, long room, Window window, OffsetGaps gaps) {
+        long from = window.from();
+        while (lease.count() < wanted
+                && !lease.isAlone()
+                && usual.ready.firstWithin(from, window.to()) instanceof OffsetMap.Run<Integer> run) {
+            boolean goesAlone = settings.goesAlone(run.value() + 1);
+            if (goesAlone && (lease.count() > 0 || !mayGoAlone)) {
+                from = run.to();
+            } else {
+                from = Math.min(run.to(), run.from() + (goesAlone ? 1 : wanted - lease.count()));
+                usual.ready.remove(run.from(), from);
+                lend(lease, run.from(), from, run.value() + 1);
             }
         }
-        if (!needsSweeps()) {
+        if (!needsSweeps() && !lease.isAlone()) {
             skip(nextOffset, gaps.skip(nextOffset));
-            long to = Math.min(endOffset, nextOffset + Math.min(room, wanted - lease.count()));
+            long to = Math.min(window.to(), nextOffset + Math.min(room, wanted - lease.count()));
             if (to > nextOffset) {
-                lend(lease, new Lease.Delivery(nextOffset, to, 1), false);
+                lend(lease, nextOffset, to, 1);
                 nextOffset = to;
             }
         }
     }
 
-    private void lend(Lease lease, Lease.Delivery delivery, boolean isLast) {
-        locked.add(delivery.from(), delivery.to(), new Lock(lease, delivery.deliveries(), 0));
-        lease.add(delivery, isLast);
-        dueBy(lease.earliestExpiryMillis());
+    private void lend(Lease lease, long from, long to, int delivery) {
+        locked.add(from, to, new Lock(lease, delivery, 0));
+        lease.add(new Lease.Delivery(from, to, delivery), settings.goesAlone(delivery));
+        expiryMillis = Math.min(expiryMillis, lease.earliestExpiryMillis());
     }
 
     /**
@@ -172,11 +237,14 @@ public final class Deliveries {
                 switch (each.type()) {
                     case GAP -> record(Range.finished(run.from(), run.to(), Fate.SKIPPED));
                     case ACCEPT -> record(Range.finished(run.from(), run.to(), Fate.ACCEPTED));
-                    case RELEASE -> retry(run, settings.backoffMillisAfter(lock.deliveries()), nowMillis);
+                    case RELEASE -> retry(run, false, nowMillis);
                     case REJECT ->
                         change(new Range(run.from(), run.to(), Fate.REJECTED, lock.deliveries(), 0), nowMillis);
                     case RENEW ->
-                        locked.add(run.from(), run.to(), new Lock(lock.lease(), lock.deliveries(), nowMillis));
+                        locked.add(
+                                run.from(),
+                                run.to(),
+                                new Lock(lock.lease(), lock.deliveries(), nowMillis + settings.lockMillis()));
                 }
             }
         }
@@ -197,10 +265,11 @@ public final class Deliveries {
         return true;
     }
 
-    private void retry(OffsetMap.Run<Lock> run, long backoffMillis, long nowMillis) {
+    private void retry(OffsetMap.Run<Lock> run, boolean hasLeft, long nowMillis) {
         int deliveries = run.value().deliveries();
+        long backoffMillis = settings.backoffMillisAfter(deliveries, hasLeft, run.from() + 31 * nowMillis);
         change(
-                deliveries >= settings.maxDeliveries()
+                settings.isLast(deliveries)
                         ? new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0)
                         : new Range(
                                 run.from(),
@@ -216,7 +285,7 @@ public final class Deliveries {
         for (Lease.Delivery delivery : lease.deliveries()) {
             for (OffsetMap.Run<Lock> run : locked.remove(Math.max(fromOffset, delivery.from()), delivery.to())) {
                 if (run.value().lease() == lease) {
-                    ready.add(run.from(), run.to(), run.value().deliveries() - 1);
+                    undo(run);
                 } else {
                     locked.add(run.from(), run.to(), run.value());
                 }
@@ -224,11 +293,27 @@ public final class Deliveries {
         }
     }
 
+    private void undo(OffsetMap.Run<Lock> run) {
+        int deliveries = run.value().deliveries() - 1;
+        backlogAfter(deliveries).ready.add(run.from(), run.to(), deliveries);
+    }
+
+    private Backlog backlogAfter(int deliveries) {
+        return deliveries < QueueSettings.USUAL_DELIVERIES ? usual : failing;
+    }
+
+    private void removeUnlocked(long from, long to) {
+        usual.remove(from, to);
+        failing.remove(from, to);
+        dying.remove(from, to);
+    }
+
     /** A read has shown that the offsets hold no message. */
     public void skip(long from, long to) {
         if (from < to && from <= nextOffset) {
             nextOffset = Math.max(nextOffset, to);
-            List.of(ready, waiting, locked, dying).forEach(place -> place.remove(from, to));
+            removeUnlocked(from, to);
+            locked.remove(from, to);
             record(Range.finished(from, to, Fate.SKIPPED));
         }
     }
@@ -237,14 +322,14 @@ public final class Deliveries {
         return locked.runs().stream().anyMatch(run -> run.value().lease().isHeldBy(worker));
     }
 
-    /** The worker has gone. Others get its messages at once. */
+    /** The worker has gone. Others get its messages at once, unless they keep failing. */
     public void releaseAllOf(Object worker, long nowMillis) {
         for (OffsetMap.Run<Lock> run : locked.removeIf(lock -> lock.lease().isHeldBy(worker))) {
             run.value().lease().revoke();
             if (run.value().lease().wasSent()) {
-                retry(run, 0, nowMillis);
+                retry(run, true, nowMillis);
             } else {
-                ready.add(run.from(), run.to(), run.value().deliveries() - 1);
+                undo(run);
             }
         }
     }
@@ -258,18 +343,15 @@ public final class Deliveries {
     public long advanceTo(long nowMillis) {
         long before = locked.count();
         for (OffsetMap.Run<Lock> run : locked.removeIf(lock -> lock.expiryMillis(nowMillis) <= nowMillis)) {
-            retry(run, settings.backoffMillisAfter(run.value().deliveries()), nowMillis);
+            retry(run, false, nowMillis);
         }
-        waiting.removeIf(wait -> wait.dueMillis() <= nowMillis)
-                .forEach(run -> ready.add(run.from(), run.to(), run.value().deliveries()));
-        dueMillis = NEVER;
-        locked.runs().forEach(run -> dueBy(run.value().expiryMillis(nowMillis)));
-        waiting.runs().forEach(run -> dueBy(run.value().dueMillis()));
+        usual.advanceTo(nowMillis);
+        failing.advanceTo(nowMillis);
+        expiryMillis = locked.runs().stream()
+                .mapToLong(run -> run.value().expiryMillis(nowMillis))
+                .min()
+                .orElse(NEVER);
         return before - locked.count();
-    }
-
-    private void dueBy(long millis) {
-        dueMillis = Math.min(dueMillis, millis);
     }
 
     /** The journal has done the same already. Locks stay, so that their workers' acknowledgements don't fail. */
@@ -277,21 +359,21 @@ public final class Deliveries {
         nextOffset = Math.max(nextOffset, startOffset);
         delays = delays.from(startOffset);
         if (unfinishedCount() > locked.count()) {
-            List.of(ready, waiting, dying).forEach(place -> place.remove(0, startOffset));
+            removeUnlocked(0, startOffset);
         }
     }
 
     /** The first part of a range, from an offset on, that hasn't been buried. */
     public Optional<Range> stillDying(Range range, long fromOffset) {
-        long from = Math.max(range.from(), fromOffset);
-        return Optional.ofNullable(dying.firstAfter(from))
-                .map(run -> new Range(
-                        Math.max(from, run.from()),
-                        Math.min(range.to(), run.to()),
-                        range.fate(),
-                        range.deliveries(),
-                        0))
-                .filter(part -> part.from() < part.to());
+        return Optional.ofNullable(dying.firstWithin(Math.max(range.from(), fromOffset), range.to()))
+                .map(run -> new Range(run.from(), run.to(), range.fate(), range.deliveries(), 0));
+    }
+
+    /** Makes dying messages ready again. */
+    public void revive(Range range, long nowMillis) {
+        for (OffsetMap.Run<Fate> run : dying.remove(range.from(), range.to())) {
+            change(new Range(run.from(), run.to(), Fate.AVAILABLE, range.deliveries(), 0), nowMillis);
+        }
     }
 
     /** Finishes dying messages, and returns how many. */
@@ -317,11 +399,8 @@ public final class Deliveries {
     private void place(Range range, long nowMillis) {
         if (range.fate().isDying()) {
             dying.add(range.from(), range.to(), range.fate());
-        } else if (range.dueMillis() > nowMillis) {
-            waiting.add(range.from(), range.to(), new Wait(range.deliveries(), range.dueMillis()));
-            dueBy(range.dueMillis());
         } else {
-            ready.add(range.from(), range.to(), range.deliveries());
+            backlogAfter(range.deliveries()).add(range, nowMillis);
         }
     }
 

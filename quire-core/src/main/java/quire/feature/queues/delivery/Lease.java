@@ -22,7 +22,7 @@ public final class Lease {
     private final AtomicLong sentMillis = new AtomicLong(UNSENT);
     private final List<Delivery> deliveries = new ArrayList<>(1);
     private int count;
-    private boolean isLastChance;
+    private boolean isAlone;
 
     /** @param clock gives the journal's time, on any thread */
     public Lease(Object holder, int lockMillis, LongSupplier clock) {
@@ -36,13 +36,17 @@ public final class Lease {
         return deliveries;
     }
 
+    public int lockMillis() {
+        return lockMillis;
+    }
+
     public int count() {
         return count;
     }
 
-    /** Whether its one message is on its last delivery, and so must be the only one in the reply. */
-    public boolean isLastChance() {
-        return isLastChance;
+    /** Whether its one message must be the only one in the reply. */
+    public boolean isAlone() {
+        return isAlone;
     }
 
     /** For the last moment before the reply leaves. If it gives false, the locks are gone and nothing of it may be sent. */
@@ -50,10 +54,10 @@ public final class Lease {
         return sentMillis.compareAndSet(UNSENT, clock.getAsLong());
     }
 
-    void add(Delivery delivery, boolean isLast) {
+    void add(Delivery delivery, boolean goesAlone) {
         deliveries.add(delivery);
         count += (int) (delivery.to() - delivery.from());
-        isLastChance = isLast;
+        isAlone = goesAlone;
     }
 
     boolean isHeldBy(Object worker) {
@@ -71,8 +75,8 @@ public final class Lease {
     }
 
     /** For one that is yet to be sent, the earliest that it can be. */
-    long expiryMillis(long renewedMillis, long nowMillis) {
-        return (wasSent() ? Math.max(sentMillis.get(), renewedMillis) : nowMillis) + lockMillis;
+    long expiryMillis(long nowMillis) {
+        return (wasSent() ? sentMillis.get() : nowMillis) + lockMillis;
     }
 
     long earliestExpiryMillis() {

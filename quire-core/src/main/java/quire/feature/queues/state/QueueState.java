@@ -62,6 +62,16 @@ public final class QueueState {
         return dying > 0;
     }
 
+    /** Whether all the messages between two offsets have been examined, and none is to be delivered. */
+    public boolean isPastDelivery(long from, long to) {
+        for (long at = from; unfinished.firstWithin(at, to) instanceof OffsetMap.Run<Status> run; at = run.to()) {
+            if (!run.value().fate().isDying()) {
+                return false;
+            }
+        }
+        return to <= nextOffset;
+    }
+
     public Totals totals() {
         return new Totals(accepted, deadLettered, dropped, expired);
     }

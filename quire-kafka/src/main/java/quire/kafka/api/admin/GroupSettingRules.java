@@ -95,10 +95,10 @@ final class GroupSettingRules {
                     "How long a worker has for a message, unless it renews its lock."),
             number(
                     QueueSettings.MAX_DELIVERIES,
-                    QUEUE.maxDeliveries(),
+                    QueueSettings.USUAL_DELIVERIES,
                     1,
                     1000,
-                    "How often a message is delivered before it dies."),
+                    "How often a message is delivered before it dies. The default applies only with a dead-letter topic."),
             number(
                     QueueSettings.MAX_LOCKS,
                     QUEUE.maxLocks(),

@@ -96,11 +96,13 @@ final class LoanRecords {
     }
 
     private boolean needsCutting(StoredBatch batch) {
-        if (batch.isControl() || (batch.isDense() && batch.sizeBytes() < LARGE_BATCH_BYTES)) {
+        // A client parses a whole batch, so another message of it could be what this one's workers die of.
+        boolean hasCompany = loan.lease().isAlone() && batch.endOffset() - batch.baseOffset() > 1;
+        if (batch.isControl() || (batch.isDense() && batch.sizeBytes() < LARGE_BATCH_BYTES && !hasCompany)) {
             return false;
         }
         long wanted = countLent(batch.baseOffset(), batch.endOffset());
-        return wanted > 0 && (!batch.isDense() || 4 * wanted <= batch.endOffset() - batch.baseOffset());
+        return wanted > 0 && (hasCompany || !batch.isDense() || 4 * wanted <= batch.endOffset() - batch.baseOffset());
     }
 
     private long countLent(long from, long to) {

@@ -22,6 +22,7 @@ record ShareAcknowledgeCall(ShareSessions sessions, PartitionLocator view, InFli
             return;
         }
         SentAcknowledgements sent = SentAcknowledgements.of(request);
+        var replies = new ShareReplies(view, session);
         boolean isFinal = request.shareSessionEpoch() == ShareRequestMetadata.FINAL_EPOCH;
         var _ = Whereabouts.of(sent.partitions(), false, view, call.loop())
                 .thenCompose(whereabouts -> sent.submit(sessions.desk, session.worker, whereabouts))
@@ -30,7 +31,7 @@ record ShareAcknowledgeCall(ShareSessions sessions, PartitionLocator view, InFli
                             if (isFinal) {
                                 sessions.close(session);
                             }
-                            call.reply(new ShareReplies(view, session.group).toAcknowledge(sent.results()));
+                            call.reply(replies.toAcknowledge(sent.results()));
                         },
                         call.loop());
     }

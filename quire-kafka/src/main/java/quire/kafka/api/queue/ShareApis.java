@@ -17,6 +17,7 @@ import quire.kafka.api.fetch.CursorAllowance;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.Loop;
 import quire.kafka.quota.Accounts;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
@@ -45,7 +46,7 @@ public final class ShareApis {
                         names.and(NameFields.Kind.TEXT, "responses.partitions.acknowledgeErrorMessage"),
                         COST,
                         OnDisconnect.SKIP,
-                        (_, caller) -> new FetchEndpoint(locator.namedBy(caller, AclOperation.READ))),
+                        (loop, caller) -> new FetchEndpoint(loop, locator.namedBy(caller, AclOperation.READ))),
                 ApiSpec.perConnection(ApiKeys.SHARE_ACKNOWLEDGE, names, COST, OnDisconnect.SKIP, (_, caller) -> {
                     PartitionLocator view = locator.namedBy(caller, AclOperation.READ);
                     return (call, body) -> new ShareAcknowledgeCall(sessions, view, call)
@@ -53,13 +54,15 @@ public final class ShareApis {
                 }));
     }
 
-    /** The sessions that a connection has opened end with it. */
+    /** The sessions that a connection has opened end with it, unless its client has only closed it for being idle. */
     private final class FetchEndpoint implements Endpoint {
+        private final Loop loop;
         private final PartitionLocator view;
         private final List<ShareSession> opened = new ArrayList<>(1);
         private @Nullable ShareFetchCall latest;
 
-        FetchEndpoint(PartitionLocator view) {
+        FetchEndpoint(Loop loop, PartitionLocator view) {
+            this.loop = loop;
             this.view = view;
         }
 
@@ -73,6 +76,9 @@ public final class ShareApis {
                         ? sessions.open(view.caller(), request.groupId(), request.memberId(), opened)
                         : sessions.resume(
                                 view.caller(), request.groupId(), request.memberId(), request.shareSessionEpoch());
+                if (session.isOrphan.getAndSet(false)) {
+                    opened.add(session);
+                }
                 boolean hasNewPartitions = sessions.update(session, request, call.maxItemsOnLoop());
                 fetch = new ShareFetchCall(sessions, session, view, call, request, acknowledgements, hasNewPartitions);
             } catch (ApiException e) {
@@ -89,6 +95,28 @@ public final class ShareApis {
         public void hurry() {
             if (latest != null) {
                 latest.stopWaiting();
+            }
+        }
+
+        @Override
+        public boolean expectsSilence() {
+            return opened.stream().anyMatch(session -> session.lockMillisLeft() > 0);
+        }
+
+        @Override
+        public void onClosedAsIdle() {
+            for (ShareSession session : opened) {
+                session.isOrphan.set(true);
+                closeAfterItsLocks(session);
+            }
+            opened.clear();
+        }
+
+        private void closeAfterItsLocks(ShareSession session) {
+            if (session.isOrphan.get() && session.lockMillisLeft() > 0) {
+                var _ = loop.after(session.lockMillisLeft(), () -> closeAfterItsLocks(session));
+            } else if (session.isOrphan.get()) {
+                sessions.close(session);
             }
         }
 

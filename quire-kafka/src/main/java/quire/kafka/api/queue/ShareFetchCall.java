@@ -46,6 +46,7 @@ final class ShareFetchCall {
     private final PartitionLocator view;
     private final InFlightRequest call;
     private final Loop loop;
+    private final ShareReplies replies;
     private final SentAcknowledgements acknowledgements;
     private final boolean hasNewPartitions;
     private final boolean isFinal;
@@ -73,6 +74,7 @@ final class ShareFetchCall {
         this.view = view;
         this.call = call;
         this.loop = call.loop();
+        this.replies = new ShareReplies(view, session);
         this.acknowledgements = acknowledgements;
         this.hasNewPartitions = hasNewPartitions;
         this.isFinal = request.shareSessionEpoch() == ShareRequestMetadata.FINAL_EPOCH;
@@ -253,7 +255,7 @@ final class ShareFetchCall {
         if (isFinal) {
             sessions.close(session);
         }
-        call.reply(new ShareReplies(view, session.group).toFetch(acknowledgements.results(), refused, delivered));
+        call.reply(replies.toFetch(acknowledgements.results(), refused, delivered));
         if (!refused.isEmpty() && refused.keySet().stream().anyMatch(view::hasStoodDownFrom)) {
             call.sendClientAway();
         }

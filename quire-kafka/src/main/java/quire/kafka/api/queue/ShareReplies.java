@@ -14,14 +14,33 @@ import quire.kafka.cluster.PartitionRef;
 import quire.model.metadata.Address;
 import quire.model.metadata.NodeInfo;
 
-/** Words the results of a worker's request as a response. */
-record ShareReplies(PartitionLocator view, String group) {
-    private int lockMillis() {
-        return QueueSettings.lockMillisIn(view.catalog().groups().of(group).values());
+/**
+ * Words the results of a worker's request as a response.
+ *
+ * @param firstLockMillis the group's setting when the request came
+ */
+record ShareReplies(PartitionLocator view, ShareSession session, int firstLockMillis) {
+    ShareReplies(PartitionLocator view, ShareSession session) {
+        this(view, session, lockSetting(view, session));
+    }
+
+    private static int lockSetting(PartitionLocator view, ShareSession session) {
+        return QueueSettings.lockMillisIn(
+                view.catalog().groups().of(session.group).values());
+    }
+
+    /** No longer than any lock that the request has taken or renewed, though the setting may have changed meanwhile. */
+    private int promiseLock(List<LoanRecords> delivered) {
+        int millis = delivered.stream()
+                .mapToInt(records -> records.loan.lease().lockMillis())
+                .min()
+                .orElseGet(() -> Math.min(firstLockMillis, lockSetting(view, session)));
+        session.noteLocksFor(millis);
+        return millis;
     }
 
     ShareAcknowledgeResponseData toAcknowledge(Map<PartitionRef, Errors> results) {
-        var response = new ShareAcknowledgeResponseData().setAcquisitionLockTimeoutMs(lockMillis());
+        var response = new ShareAcknowledgeResponseData().setAcquisitionLockTimeoutMs(promiseLock(List.of()));
         results.forEach((partition, error) -> {
             var data = new ShareAcknowledgeResponseData.PartitionData()
                     .setPartitionIndex(partition.index())
@@ -51,7 +70,7 @@ record ShareReplies(PartitionLocator view, String group) {
 
     ShareFetchResponseData toFetch(
             Map<PartitionRef, Errors> acknowledged, Map<PartitionRef, Errors> refused, List<LoanRecords> delivered) {
-        var response = new ShareFetchResponseData().setAcquisitionLockTimeoutMs(lockMillis());
+        var response = new ShareFetchResponseData().setAcquisitionLockTimeoutMs(promiseLock(delivered));
         Map<PartitionRef, ShareFetchResponseData.PartitionData> entries = new HashMap<>(2);
         Function<PartitionRef, ShareFetchResponseData.PartitionData> entryOf =
                 partition -> entries.computeIfAbsent(partition, _ -> addEntry(partition, response));

@@ -2,6 +2,8 @@ package quire.kafka.api.queue;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.requests.ShareRequestMetadata;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.QueueWorker;
@@ -16,6 +18,10 @@ final class ShareSession {
     /** The tenant that pays for its memory. */
     final @Nullable String tenant;
 
+    /** Whether it has outlived its connection, and no other has taken it over. */
+    final AtomicBoolean isOrphan = new AtomicBoolean();
+
+    private long lockedUntilNanos = System.nanoTime();
     private volatile Set<PartitionRef> partitions = Set.of();
     private volatile List<Long> partitionIds = List.of();
     private volatile boolean isClosed;
@@ -63,6 +69,17 @@ final class ShareSession {
 
     void noteReply(boolean hasRefusals) {
         wasRefused = hasRefusals;
+    }
+
+    synchronized void noteLocksFor(int millis) {
+        if (millis > lockMillisLeft()) {
+            lockedUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+        }
+    }
+
+    /** How much longer its worker may be busy with what it has been given. */
+    synchronized int lockMillisLeft() {
+        return isClosed ? 0 : (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(lockedUntilNanos - System.nanoTime()));
     }
 
     boolean isClosed() {

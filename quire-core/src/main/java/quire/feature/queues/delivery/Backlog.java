@@ -1,0 +1,54 @@
+package quire.feature.queues.delivery;
+
+import quire.feature.queues.state.OffsetMap;
+import quire.feature.queues.state.Range;
+
+/** Unfinished messages that no worker has: those that are ready, and those that wait for their time. */
+final class Backlog {
+    record Wait(int deliveries, long dueMillis) {}
+
+    /** With the deliveries that they have had. */
+    final OffsetMap<Integer> ready = new OffsetMap<>();
+
+    final OffsetMap<Wait> waiting = new OffsetMap<>();
+
+    /** No wait ends before this time. */
+    private long dueMillis = Deliveries.NEVER;
+
+    long count() {
+        return ready.count() + waiting.count();
+    }
+
+    long dueMillis() {
+        return dueMillis;
+    }
+
+    long firstOffset() {
+        return Math.min(ready.firstOffsetOr(Long.MAX_VALUE), waiting.firstOffsetOr(Long.MAX_VALUE));
+    }
+
+    void add(Range range, long nowMillis) {
+        if (range.dueMillis() > nowMillis) {
+            waiting.add(range.from(), range.to(), new Wait(range.deliveries(), range.dueMillis()));
+            dueMillis = Math.min(dueMillis, range.dueMillis());
+        } else {
+            ready.add(range.from(), range.to(), range.deliveries());
+        }
+    }
+
+    void remove(long from, long to) {
+        ready.remove(from, to);
+        waiting.remove(from, to);
+    }
+
+    void advanceTo(long nowMillis) {
+        if (dueMillis <= nowMillis) {
+            waiting.removeIf(wait -> wait.dueMillis() <= nowMillis)
+                    .forEach(run -> ready.add(run.from(), run.to(), run.value().deliveries()));
+            dueMillis = waiting.runs().stream()
+                    .mapToLong(run -> run.value().dueMillis())
+                    .min()
+                    .orElse(Deliveries.NEVER);
+        }
+    }
+}
