@@ -1,8 +1,11 @@
 package quire.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Optional;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import quire.feature.queues.QueueStatus;
 import quire.model.codec.ByteReader;
@@ -10,7 +13,7 @@ import quire.model.codec.ByteWriter;
 
 /**
  * Carries a whole {@link QueueStatus} in DescribeShareGroupOffsets, which has fields only for the start and the lag. A request asks for
- * it with a tagged field on a group, and gets the same tag on each partition. Other clients neither send nor get it.
+ * it with a tagged field on a group, and gets the same tag on each partition, and on the group with its full name. Other clients neither send nor get it.
  */
 public final class QueueDetails {
     /** Kafka numbers its tags from 0. */
@@ -24,7 +27,7 @@ public final class QueueDetails {
 
     public static boolean areWantedIn(
             DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup group) {
-        return group.unknownTaggedFields().stream().anyMatch(field -> field.tag() == TAG);
+        return dataIn(group).isPresent();
     }
 
     public static void addTo(
@@ -38,9 +41,22 @@ public final class QueueDetails {
 
     public static Optional<QueueStatus> in(
             DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponsePartition partition) {
-        return partition.unknownTaggedFields().stream()
+        return dataIn(partition).map(data -> new ByteReader(data).struct(QueueStatus::read));
+    }
+
+    public static void addFullName(DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup group) {
+        group.unknownTaggedFields().add(new RawTaggedField(TAG, group.groupId().getBytes(UTF_8)));
+    }
+
+    public static Optional<String> fullNameIn(
+            DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup group) {
+        return dataIn(group).map(data -> new String(data, UTF_8));
+    }
+
+    private static Optional<byte[]> dataIn(Message part) {
+        return part.unknownTaggedFields().stream()
                 .filter(field -> field.tag() == TAG)
                 .findFirst()
-                .map(field -> new ByteReader(field.data()).struct(QueueStatus::read));
+                .map(RawTaggedField::data);
     }
 }

@@ -1,5 +1,8 @@
 package quire.admin;
 
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -118,6 +121,22 @@ final class GroupCalls implements AutoCloseable {
     }
 
     Map<TopicPartition, QueueStatus> queues(String group) throws InterruptedException {
+        Map<TopicPartition, QueueStatus> queues = new LinkedHashMap<>();
+        for (var topic : queueDetails(group).map(answer -> answer.topics()).orElse(List.of())) {
+            for (var partition : topic.partitions()) {
+                QueueDetails.in(partition)
+                        .ifPresent(status -> queues.put(new TopicPartition(topic.topicName(), partition.partitionIndex()), status));
+            }
+        }
+        return queues;
+    }
+
+    /** A share group's. Empty if its coordinator is of a release that doesn't tell. */
+    Optional<String> fullName(String group) throws InterruptedException {
+        return queueDetails(group).flatMap(QueueDetails::fullNameIn);
+    }
+
+    private Optional<DescribeShareGroupOffsetsResponseGroup> queueDetails(String group) throws InterruptedException {
         var question = new DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup()
                 .setGroupId(group)
                 .setTopics(null);
@@ -130,17 +149,8 @@ final class GroupCalls implements AutoCloseable {
                             .groups()
                             .getFirst();
                     Errors.forCode(answer.errorCode()).maybeThrow();
-                    Map<TopicPartition, QueueStatus> queues = new LinkedHashMap<>();
-                    for (var topic : answer.topics()) {
-                        for (var partition : topic.partitions()) {
-                            QueueDetails.in(partition)
-                                    .ifPresent(status -> queues.put(
-                                            new TopicPartition(topic.topicName(), partition.partitionIndex()), status));
-                        }
-                    }
-                    return queues;
-                })
-                .orElse(Map.of());
+return answer;
+});
     }
 
     private <T> Optional<T> ifFound(String group, Function<Node, T> question) throws InterruptedException {
@@ -151,19 +161,17 @@ final class GroupCalls implements AutoCloseable {
         }
     }
 
+    /** Throws any error that the reply holds. */
+    AbstractResponse send(String group, AbstractRequest.Builder<?> request) throws InterruptedException {
+        return askCoordinator(group, coordinator -> {
+            AbstractResponse reply = calls.ask(coordinator, request);
+            reply.errorCounts().keySet().forEach(Errors::maybeThrow);
+            return reply;
+        });
+    }
+
     private <T> T askCoordinator(String group, Function<Node, T> question) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + calls.patience().toNanos();
-        while (true) {
-            try {
-                return question.apply(coordinatorOf(group));
-            } catch (RetriableException e) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new TimeoutException("the coordinator of group " + group + " didn't answer", e);
-                }
-                nodes.clear();
-                Thread.sleep(NodeCalls.BACKOFF_MILLIS);
-            }
-        }
+        return calls.patiently("the coordinator of group " + group, () -> question.apply(coordinatorOf(group)), nodes::clear);
     }
 
     private Node coordinatorOf(String group) throws InterruptedException {

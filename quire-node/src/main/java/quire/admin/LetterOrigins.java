@@ -2,47 +2,93 @@ package quire.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.api.queue.DeadLetterHeaders;
+import quire.kafka.batch.RecordFields;
+import quire.kafka.batch.StoredRecords;
+import quire.kafka.names.Namespace;
+import quire.model.metadata.Topic;
 
 /**
- * Finds where a group's dead letters came from. Anybody who may write to their topic can forge the headers, so only partitions in which the
- * group has a queue count.
+ * Finds where a group's dead letters came from. A letter may have short names and this login full ones, or the other way round.
+ *
+ * @param group as this login names it
+ * @param fullGroup null if its coordinator's release doesn't tell
  */
-record LetterOrigins(String group, Set<TopicPartition> queues) {
-    /** Empty unless it is one of the group's. */
-    Optional<ProducerRecord<byte[], byte[]>> restore(StoredMessage letter) {
-        String namedGroup = header(letter, DeadLetterHeaders.GROUP);
-        String namedTopic = header(letter, DeadLetterHeaders.TOPIC);
-        String partition = header(letter, DeadLetterHeaders.PARTITION);
-        List<Header> own = Stream.of(letter.headers().toArray())
-                .filter(header -> !header.key().startsWith(DeadLetterHeaders.PREFIX))
-                .toList();
-        return queues.stream()
-                .filter(queue -> partition.equals(Integer.toString(queue.partition())))
-                // The letter may have short names and this login full ones, or the other way round.
-                .filter(queue -> shortens(group, queue.topic(), namedGroup, namedTopic)
-                        || shortens(namedGroup, namedTopic, group, queue.topic()))
-                .findAny()
-                .map(queue ->
-                        new ProducerRecord<>(queue.topic(), queue.partition(), letter.key(), letter.value(), own));
+record LetterOrigins(String group, @Nullable String fullGroup) {
+    private static final Set<String> WANTED = Set.of(
+            DeadLetterHeaders.GROUP,
+            DeadLetterHeaders.TOPIC,
+            DeadLetterHeaders.PARTITION,
+            DeadLetterHeaders.TENANT,
+            DeadLetterHeaders.ABORTED);
+
+    /** More than any name has. */
+    private static final int MAX_TEXT_BYTES = 2048;
+
+    /** @param partition as this login names it */
+    record Origin(TopicPartition partition, boolean wasAborted) {}
+
+    /** Empty unless the present record is one of the group's letters. */
+    Optional<Origin> of(StoredRecords letter) {
+        Map<String, String> headers = postmarkOf(letter);
+        String namedGroup = headers.getOrDefault(DeadLetterHeaders.GROUP, "");
+        String topic = headers.getOrDefault(DeadLetterHeaders.TOPIC, "");
+        String partition = headers.getOrDefault(DeadLetterHeaders.PARTITION, "");
+        if (!topic.matches("[\\w.-]{1,400}") || !partition.matches("\\d{1,9}")) {
+            return Optional.empty();
+        }
+        return ownNameOf(topic, namedGroup, headers.containsKey(DeadLetterHeaders.TENANT))
+                .map(name -> new Origin(
+                        new TopicPartition(name, Integer.parseInt(partition)),
+                        headers.containsKey(DeadLetterHeaders.ABORTED)));
     }
 
-    /** Whether the second pair of names is the first, with or without its tenant. */
-    private static boolean shortens(String group, String topic, String shortGroup, String shortTopic) {
-        String prefix = group.equals(shortGroup) ? "" : group.substring(0, group.indexOf('.') + 1);
-        return group.equals(prefix + shortGroup) && topic.equals(prefix + shortTopic);
+    private Optional<String> ownNameOf(String topic, String namedGroup, boolean isMarkedShort) {
+        if (fullGroup == null) {
+            if (namedGroup.endsWith("." + group) || group.endsWith("." + namedGroup)) {
+                throw new UnsupportedVersionException(
+                        "letters of %s can't be told from this group's until its coordinator is upgraded"
+                                .formatted(namedGroup));
+            }
+            return Optional.of(topic).filter(_ -> namedGroup.equals(group));
+        }
+        Namespace shortNames = Namespace.shortNamesOf(Topic.tenantOf(fullGroup));
+        Namespace letters = isMarkedShort || !shortNames.contains(namedGroup) ? shortNames : Namespace.FULL;
+        Namespace own = fullGroup.equals(group) ? Namespace.FULL : shortNames;
+        return Optional.of(own.toShort(letters.toFull(topic)))
+                .filter(_ -> letters.toFull(namedGroup).equals(fullGroup));
     }
 
-    private static String header(StoredMessage letter, String key) {
-        return letter.headers().lastHeader(key) instanceof Header header && header.value() != null
-                ? new String(header.value(), UTF_8)
-                : "";
+    private static Map<String, String> postmarkOf(StoredRecords letter) {
+        Map<String, String> headers = new HashMap<>();
+        try {
+            RecordFields fields = letter.fields();
+            fields.nextField();
+            fields.nextField();
+            for (int left = fields.headerCount(); left > 0; left--) {
+                int nameBytes = fields.nextField();
+                String name = nameBytes > DeadLetterHeaders.PREFIX.length() ? text(fields, nameBytes) : "";
+                int valueBytes = fields.nextField();
+                if (WANTED.contains(name)) {
+                    headers.put(name, text(fields, valueBytes));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return headers;
+    }
+
+    private static String text(RecordFields field, int length) throws IOException {
+        return new String(field.readNBytes(Math.clamp(length, 0, MAX_TEXT_BYTES)), UTF_8);
     }
 }

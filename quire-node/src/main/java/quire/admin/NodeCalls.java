@@ -1,5 +1,6 @@
 package quire.admin;
 
+import org.apache.kafka.common.errors.RetriableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -96,9 +97,24 @@ final class NodeCalls implements AutoCloseable {
         }
     }
 
-    /** How long an admin client would keep trying. */
-    Duration patience() {
-        return patience;
+    interface Attempt<T> {
+        T run() throws InterruptedException;
+    }
+
+    /** Tries again after retriable errors, for as long as an admin client would. */
+    <T> T patiently(String asked, Attempt<T> attempt, Runnable onError) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (true) {
+            try {
+                return attempt.run();
+            } catch (RetriableException e) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new TimeoutException(asked + " didn't answer: " + e.getMessage(), e);
+                }
+                onError.run();
+                Thread.sleep(BACKOFF_MILLIS);
+            }
+        }
     }
 
     AbstractResponse ask(Node node, AbstractRequest.Builder<?> request) {

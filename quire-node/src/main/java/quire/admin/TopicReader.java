@@ -68,44 +68,6 @@ final class TopicReader implements AutoCloseable {
                 .toList();
     }
 
-    /**
-     * Returns the offset from which to go on.
-     *
-     * @param visitor is given messages from the offset up to the end, and says whether it wants more
-     */
-    long readSome(TopicPartition partition, long offset, long end, Predicate<StoredMessage> visitor)
-            throws InterruptedException {
-        long next = offset;
-        for (RecordBatch batch : FetchResponse.recordsOrFail(
-                        fetchPatiently(partition, offset, IsolationLevel.READ_UNCOMMITTED))
-                .batches()) {
-            if (batch.baseOffset() < end && !batch.isControlBatch()) {
-                limits.check((DefaultRecordBatch) batch);
-                try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-                    while (records.hasNext()) {
-                        var each = records.next();
-                        if (each.offset() >= offset
-                                && each.offset() < end
-                                && !visitor.test(new StoredMessage(
-                                        partition.partition(),
-                                        each.offset(),
-                                        each.timestamp(),
-                                        Utils.toNullableArray(each.key()),
-                                        Utils.toNullableArray(each.value()),
-                                        new RecordHeaders(each.headers())))) {
-                            return each.offset() + 1;
-                        }
-                    }
-                }
-            }
-            next = batch.nextOffset();
-            if (limits.isOverdue()) {
-                break;
-            }
-        }
-        return Math.min(next, end);
-    }
-
     /** Those of one fetch, with transactions' markers. There are none only once the limits' time is up. */
     List<Batch> batchesFrom(TopicPartition partition, long offset) throws InterruptedException {
         PartitionData answer = fetchPatiently(partition, offset, IsolationLevel.READ_UNCOMMITTED);

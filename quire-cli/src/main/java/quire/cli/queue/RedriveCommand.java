@@ -32,13 +32,23 @@ final class RedriveCommand extends AdminVerb {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         Redrive.Result result = new Redrive(group, most, isDryRun, ReadLimits.NONE).run(admin, clients);
-        output.print(
-                result,
-                () -> "%s %d messages from %s, and passed over %d that aren't from this group's queues."
-                        .formatted(
-                                isDryRun ? "Would have redriven" : "Redrove",
-                                result.redriven(),
-                                result.deadLetterTopic(),
-                                result.notTheGroups()));
+        output.print(result, () -> describe(result));
+    }
+
+    private String describe(Redrive.Result result) {
+        String text = "%s %d messages from %s, and passed over %d that aren't from this group's queues."
+                .formatted(
+                        isDryRun ? "Would have redriven" : "Redrove",
+                        result.redriven(),
+                        result.deadLetterTopic(),
+                        result.notTheGroups());
+        if (result.aborted() > 0) {
+            text += " It also passed over %d from aborted transactions.".formatted(result.aborted());
+        }
+        if (!result.awaitedTopics().isEmpty()) {
+            text += " Letters from %s are kept for a later redrive, once the group has queues there."
+                    .formatted(String.join(", ", result.awaitedTopics()));
+        }
+        return text;
     }
 }

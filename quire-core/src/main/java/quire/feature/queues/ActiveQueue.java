@@ -26,7 +26,7 @@ import quire.spi.PieceView;
 /** Serves one queue on its leader: lends its messages to workers, and gets their acknowledgements into the journal. */
 final class ActiveQueue {
     /** How long a last delivery waits for a worker that is likely to look at it. */
-    private static final long LAST_CHANCE_PATIENCE_MILLIS = 10_000;
+    private static final long LAST_CHANCE_PATIENCE_MILLIS = 120_000;
 
     final LedQueues led;
     final Route route;

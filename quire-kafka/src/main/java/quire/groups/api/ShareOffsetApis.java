@@ -144,6 +144,9 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
                         request.groups(),
                         group -> describe(context, group, budget).handle((topics, failure) -> {
                             var answer = new DescribeShareGroupOffsetsResponseGroup().setGroupId(group.groupId());
+                            if (QueueDetails.areWantedIn(group)) {
+                                QueueDetails.addFullName(answer);
+                            }
                             return failure == null
                                     ? answer.setTopics(topics)
                                     : answer.setErrorCode(

@@ -23,10 +23,12 @@ function askToRedrive({ name, deadLetterTopic }) {
     fields: labelled('At most', most),
     verb: 'Redrive',
     async act(isDryRun) {
-      const { redriven, notTheGroups, finished } = await order('queue/redrive', { name, count: most.value, 'dry-run': isDryRun });
+      const { redriven, notTheGroups, aborted, awaitedTopics, finished } = await order('queue/redrive', { name, count: most.value, 'dry-run': isDryRun });
       return notice([
         `${isDryRun ? 'This would redrive' : 'Redrove'} ${counted(redriven, 'message')}.`,
         notTheGroups > 0 && ` Passed over, as not from this group's queues: ${count(notTheGroups)}.`,
+        aborted > 0 && ` Passed over, as from aborted transactions: ${count(aborted)}.`,
+        awaitedTopics.length > 0 && ` Letters from ${awaitedTopics.join(', ')} are kept until the group has queues there.`,
         !finished && ' More are left for another go.',
       ], isDryRun ? '' : 'good');
     },
@@ -42,7 +44,7 @@ function describe(queue, mayChange) {
     hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
     figures({ Waiting: count(total.waiting), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
       'Dead so far': count(total.dead), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
-    deadLetterTopic === '' && faint('It has no dead-letter topic, so messages that fail too often are dropped.'),
+    deadLetterTopic === '' && faint('It has no dead-letter topic, so rejected messages are dropped. Those that fail keep coming, unless it has a limit on deliveries.'),
     deadLetterTopic && box('line', mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' }),
       faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),
     list.total

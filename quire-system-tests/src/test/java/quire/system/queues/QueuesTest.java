@@ -5,28 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.SharePartitionOffsetInfo;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -40,48 +31,20 @@ import org.apache.kafka.common.errors.InvalidRecordStateException;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quire.security.ClientLogin;
 import quire.system.Await;
-import quire.system.ClusterSecurity;
 import quire.system.MoveClient;
 import quire.system.Processes;
-import quire.system.TestCluster;
 import quire.system.clients.StockClient;
 
-/** A tenant with short names uses queues on a secure cluster. The cases share it, and each has a topic and a group of its own name. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+/** Stock workers and Kafka's tools, on real nodes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class QueuesTest {
-    private static final Duration PATIENCE = Duration.ofSeconds(90);
-
-    private final TestCluster cluster = TestCluster.ofNodes(3);
-    private final ClusterSecurity security = new ClusterSecurity(cluster);
-    private final ClientLogin login;
-    private final Admin admin;
-    private final KafkaProducer<String, String> producer;
-
-    QueuesTest() {
-        cluster.start();
-        login = security.createTenants(List.of("acme")).getFirst();
-        admin = Admin.create(security.settings(login));
-        producer = new KafkaProducer<>(security.settings(login), new StringSerializer(), new StringSerializer());
-    }
-
-    @AfterAll
-    void stop() {
-        producer.close(Duration.ZERO);
-        admin.close(Duration.ZERO);
-        cluster.close();
-    }
-
+class QueuesTest extends TenantWithQueues {
     @Test
     void failedMessagesBackOffAndThenBecomeDeadLettersThatCanBeRedriven() throws Exception {
         createQueue("failed");
@@ -389,25 +352,6 @@ class QueuesTest {
         }
     }
 
-    private void createQueue(String name, String... settings) throws Exception {
-        admin.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
-        Map<String, String> all = new HashMap<>(Map.of("share.auto.offset.reset", "earliest"));
-        for (int i = 0; i < settings.length; i += 2) {
-            all.put(settings[i], settings[i + 1]);
-        }
-
-        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.GROUP, name), setting(all)))
-                .all()
-                .get();
-    }
-
-    private static Collection<AlterConfigOp> setting(Map<String, String> values) {
-        return values.entrySet().stream()
-                .map(each ->
-                        new AlterConfigOp(new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET))
-                .toList();
-    }
-
     private Map<String, Object> settings(String group) {
         Map<String, Object> settings = security.settings(login);
         settings.put("group.id", group);
@@ -416,10 +360,6 @@ class QueuesTest {
 
     private StockWorkers accepting(int count, String name) {
         return new StockWorkers(count, settings(name), name, _ -> AcknowledgeType.ACCEPT);
-    }
-
-    private static List<String> numbered(int count) {
-        return IntStream.range(0, count).mapToObj("job-%05d"::formatted).toList();
     }
 
     private void send(String topic, List<String> values) throws Exception {
@@ -447,21 +387,6 @@ class QueuesTest {
         return admin.listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()))
                 .partitionsToOffsetInfo(group)
                 .get();
-    }
-
-    private Path clientConfig() throws IOException {
-        var properties = new Properties();
-        security.settings(login).forEach((key, value) -> properties.put(key, value.toString()));
-        Path file = cluster.directory().resolve("acme.properties");
-        try (var out = Files.newBufferedWriter(file)) {
-            properties.store(out, null);
-        }
-        return file;
-    }
-
-    private String quire(String arguments) throws IOException {
-        return cluster.quire(("queue " + arguments + " --client-config " + clientConfig()).split(" "))
-                .checked();
     }
 
     private String tool(String name, String arguments) throws IOException {

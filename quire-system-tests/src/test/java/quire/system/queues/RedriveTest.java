@@ -1,0 +1,153 @@
+package quire.system.queues;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import quire.kafka.api.queue.DeadLetterHeaders;
+import quire.system.Await;
+
+/** The letters are written here as a queue would write them. */
+class RedriveTest extends TenantWithQueues {
+    @Test
+    void redrivesThatOverlapWriteEachLetterOnce() throws Exception {
+        createQueueWithLetters("race");
+        List<String> jobs = numbered(20_000);
+        jobs.forEach(job -> producer.send(letter("race", "race", "race", job)));
+        producer.flush();
+        String[] command = ("queue redrive race --client-config " + clientConfig()).split(" ");
+
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            IntStream.range(0, 3).forEach(_ -> threads.execute(() -> cluster.quire(command)));
+        }
+
+        assertThat(valuesIn("race")).isEqualTo(jobs);
+    }
+
+    @Test
+    void redriveThatFindsAStepWrittenButNotSavedWritesNothingTwice() throws Exception {
+        createQueueWithLetters("crash");
+        producer.send(letter("crash", "crash", "crash", "job")).get();
+        var letters = new TopicPartition("crash-dead", 0);
+        var halfDone = new OffsetAndMetadata(
+                0,
+                "redrive %s step=%d,0,1"
+                        .formatted(
+                                requireNonNull(admin.describeTopics(List.of(letters.topic()))
+                                                .allTopicNames()
+                                                .get()
+                                                .get(letters.topic()))
+                                        .topicId(),
+                                admin.describeProducers(List.of(letters))
+                                        .partitionResult(letters)
+                                        .get()
+                                        .activeProducers()
+                                        .getFirst()
+                                        .producerId()));
+
+        for (int run = 0; run < 2; run++) {
+            admin.alterConsumerGroupOffsets("crash-redrive", Map.of(letters, halfDone))
+                    .all()
+                    .get();
+            assertThat(quire("redrive crash")).contains("Redrove 1 messages");
+        }
+
+        assertThat(valuesIn("crash")).containsExactly("job");
+    }
+
+    @Test
+    void redriveTakesOnlyItsGroupsCommittedLettersAndKeepsThoseOfAMissingTopic() throws Exception {
+        createQueueWithLetters("own");
+        for (var each : List.of(
+                letter("own", "own", "gone", "kept"),
+                letter("own", "test.own", "test.own", "another group's"),
+                letter("own", "acme.own", "acme.own", "a third's", DeadLetterHeaders.TENANT),
+                letter("own", "own", "own", "aborted", DeadLetterHeaders.ABORTED),
+                letter("own", "acme.own", "acme.own", "full"),
+                letter("own", "own", "own", "short"))) {
+            producer.send(each).get();
+        }
+
+        assertThat(quire("redrive own")).contains("Redrove 2 ", "over 2 that", "1 from aborted", "from gone are kept");
+        createQueue("gone");
+        admin.alterShareGroupOffsets("own", Map.of(new TopicPartition("gone", 0), 0L))
+                .all()
+                .get();
+        assertThat(quire("redrive own")).contains("Redrove 1 ").doesNotContain("kept");
+
+        assertThat(valuesIn("own")).containsExactly("full", "short");
+        assertThat(valuesIn("gone")).containsExactly("kept");
+    }
+
+    @Test
+    void redriveFitsItsBatchesToTheTopicAndSaysHowFarItGot() throws Exception {
+        createQueueWithLetters("tight");
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, "tight");
+        admin.incrementalAlterConfigs(Map.of(topic, setting(Map.of("max.message.bytes", "2000"))))
+                .all()
+                .get();
+        List<String> jobs = new ArrayList<>(numbered(500));
+        jobs.addAll(List.of("x".repeat(900_000), new BigInteger(40_000, new Random(1)).toString(36), "last"));
+        jobs.forEach(job -> producer.send(letter("tight", "tight", "tight", job)));
+        producer.flush();
+
+        assertThatThrownBy(() -> quire("redrive tight")).hasMessageContainingAll("after redriving 501 ", "offset 501");
+        admin.incrementalAlterConfigs(Map.of(topic, setting(Map.of("max.message.bytes", "20000"))))
+                .all()
+                .get();
+        assertThat(quire("redrive tight")).contains("Redrove 2 ");
+
+        assertThat(valuesIn("tight")).isEqualTo(jobs);
+    }
+
+    private void createQueueWithLetters(String name) throws Exception {
+        createQueue(name + "-dead");
+        createQueue(name, "errors.deadletterqueue.topic.name", name + "-dead");
+        admin.alterShareGroupOffsets(name, Map.of(new TopicPartition(name, 0), 0L))
+                .all()
+                .get();
+    }
+
+    private static ProducerRecord<String, String> letter(
+            String queue, String group, String topic, String value, String... marks) {
+        var letter = new ProducerRecord<String, String>(queue + "-dead", value);
+        letter.headers()
+                .add(DeadLetterHeaders.GROUP, group.getBytes(UTF_8))
+                .add(DeadLetterHeaders.TOPIC, topic.getBytes(UTF_8))
+                .add(DeadLetterHeaders.PARTITION, "0".getBytes(UTF_8));
+        List.of(marks).forEach(mark -> letter.headers().add(mark, new byte[0]));
+        return letter;
+    }
+
+    private List<String> valuesIn(String topic) {
+        var partition = new TopicPartition(topic, 0);
+        List<String> values = new ArrayList<>();
+        try (var reader =
+                new KafkaConsumer<>(security.settings(login), new StringDeserializer(), new StringDeserializer())) {
+            reader.assign(List.of(partition));
+            reader.seek(partition, 0);
+            long end = requireNonNull(reader.endOffsets(List.of(partition)).get(partition));
+            Await.until("all has been read", PATIENCE, () -> {
+                reader.poll(Duration.ofMillis(100)).forEach(message -> values.add(message.value()));
+                return reader.position(partition) == end;
+            });
+        }
+        return values;
+    }
+}
