@@ -1,6 +1,5 @@
 package quire.admin;
 
-import org.apache.kafka.common.errors.InterruptException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -32,14 +32,18 @@ final class BatchSender implements AutoCloseable {
     /** Returns the batch's offset. It must have a producer, since it may be sent more than once. */
     long send(TopicPartition partition, BatchBytes batch) {
         try {
-            return calls.patiently("the leader of " + partition, () -> sendOnce(describe(partition.topic()), partition.partition(), batch), topics::clear);
+            return calls.patiently(
+                    "the leader of " + partition,
+                    () -> sendOnce(describe(partition.topic()), partition.partition(), batch),
+                    topics::clear);
         } catch (InterruptedException e) {
             throw new InterruptException(e);
         }
     }
 
     private TopicDescription describe(String name) throws InterruptedException {
-        TopicDescription topic = topics.get(name) instanceof TopicDescription known ? known : TopicDetails.describe(admin, name);
+        TopicDescription topic =
+                topics.get(name) instanceof TopicDescription known ? known : TopicDetails.describe(admin, name);
         topics.put(name, topic);
         return topic;
     }

@@ -36,7 +36,9 @@ final class FetchedLetters {
         from = first;
         batches.removeIf(batch -> batch.endOffset() <= first);
         while (to < end) {
-            if (!batches.addAll(reader.batchesFrom(partition, to).stream().map(TopicReader.Batch::bytes).toList())) {
+            if (!batches.addAll(reader.batchesFrom(partition, to).stream()
+                    .map(TopicReader.Batch::bytes)
+                    .toList())) {
                 return false;
             }
             to = batches.getLast().endOffset();

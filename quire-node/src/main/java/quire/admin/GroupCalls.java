@@ -1,8 +1,5 @@
 package quire.admin;
 
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,16 +12,17 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
 import org.apache.kafka.common.requests.ConsumerGroupDescribeResponse;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
@@ -125,7 +123,8 @@ final class GroupCalls implements AutoCloseable {
         for (var topic : queueDetails(group).map(answer -> answer.topics()).orElse(List.of())) {
             for (var partition : topic.partitions()) {
                 QueueDetails.in(partition)
-                        .ifPresent(status -> queues.put(new TopicPartition(topic.topicName(), partition.partitionIndex()), status));
+                        .ifPresent(status ->
+                                queues.put(new TopicPartition(topic.topicName(), partition.partitionIndex()), status));
             }
         }
         return queues;
@@ -144,13 +143,13 @@ final class GroupCalls implements AutoCloseable {
         var request = new DescribeShareGroupOffsetsRequest.Builder(
                 new DescribeShareGroupOffsetsRequestData().setGroups(List.of(question)));
         return ifFound(group, coordinator -> {
-                    var answer = ((DescribeShareGroupOffsetsResponse) calls.ask(coordinator, request))
-                            .data()
-                            .groups()
-                            .getFirst();
-                    Errors.forCode(answer.errorCode()).maybeThrow();
-return answer;
-});
+            var answer = ((DescribeShareGroupOffsetsResponse) calls.ask(coordinator, request))
+                    .data()
+                    .groups()
+                    .getFirst();
+            Errors.forCode(answer.errorCode()).maybeThrow();
+            return answer;
+        });
     }
 
     private <T> Optional<T> ifFound(String group, Function<Node, T> question) throws InterruptedException {
@@ -171,7 +170,8 @@ return answer;
     }
 
     private <T> T askCoordinator(String group, Function<Node, T> question) throws InterruptedException {
-        return calls.patiently("the coordinator of group " + group, () -> question.apply(coordinatorOf(group)), nodes::clear);
+        return calls.patiently(
+                "the coordinator of group " + group, () -> question.apply(coordinatorOf(group)), nodes::clear);
     }
 
     private Node coordinatorOf(String group) throws InterruptedException {

@@ -1,16 +1,7 @@
 package quire.admin;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.ByteUtils;
-import quire.http.ApiException;
 
 /**
  * How long reading messages may take.
@@ -28,5 +19,4 @@ public record ReadLimits(BooleanSupplier isOverdueNow) {
     boolean isOverdue() {
         return isOverdueNow.getAsBoolean();
     }
-
 }

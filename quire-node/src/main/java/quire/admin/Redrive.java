@@ -1,7 +1,5 @@
 package quire.admin;
 
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.InvalidRecordException;
@@ -29,6 +28,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownProducerIdException;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.http.ApiException;
 import quire.kafka.batch.MessageCopies;
@@ -152,7 +152,9 @@ public final class Redrive {
 
     private @Nullable OffsetAndMetadata savedPlace(Admin admin, TopicPartition partition) throws InterruptedException {
         var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-        return Answers.await(admin.listConsumerGroupOffsets(Map.of(group + "-redrive", wanted)).partitionsToOffsetAndMetadata()).get(partition);
+        return Answers.await(admin.listConsumerGroupOffsets(Map.of(group + "-redrive", wanted))
+                        .partitionsToOffsetAndMetadata())
+                .get(partition);
     }
 
     /** Callers tell these three kinds of failure apart. */
@@ -331,7 +333,7 @@ public final class Redrive {
             return !limits.isOverdue();
         }
 
-        private void save() {
+        private void save() throws InterruptedException {
             if (!isDryRun) {
                 ledger.save(partition, place.toCommit());
             }

@@ -7,13 +7,11 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.IllegalGenerationException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -22,11 +20,8 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
@@ -36,7 +31,6 @@ import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A redrive's membership of the consumer group that keeps its place. All redrives join as the same static member, so each fences the one
@@ -56,9 +50,9 @@ final class RedriveLedger implements AutoCloseable {
     private JoinGroupResponseData member = new JoinGroupResponseData();
 
     RedriveLedger(Admin admin, ClientFactory clients, String group) {
- this.group = group;
- this.calls = new GroupCalls(admin, clients);
- }
+        this.group = group;
+        this.calls = new GroupCalls(admin, clients);
+    }
 
     /** Afterwards, the group's offsets are final until this redrive changes them. */
     void takeOver(String topic) throws InterruptedException {
@@ -121,7 +115,7 @@ final class RedriveLedger implements AutoCloseable {
 
     private AbstractResponse ask(AbstractRequest.Builder<?> request) throws InterruptedException {
         try {
-return calls.send(group, request);
+            return calls.send(group, request);
         } catch (FencedInstanceIdException
                 | UnknownMemberIdException
                 | IllegalGenerationException
@@ -142,7 +136,7 @@ return calls.send(group, request);
         } catch (KafkaException _) {
             // Its session will run out, and the next redrive needn't wait for that.
         } catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-}
+            Thread.currentThread().interrupt();
+        }
     }
 }

@@ -2,6 +2,7 @@ package quire.feature.queues;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.state.Queues;
 import quire.model.JournalMessage;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
@@ -24,6 +25,11 @@ final class JournalQueues implements JournalPart {
     @Nullable
     LedQueues led() {
         return led;
+    }
+
+    long weight() {
+        return journal.replica().state().machine(Queues.TYPE).weight()
+                + (led == null ? 0 : led.budget.uncommittedBytes());
     }
 
     @Override

@@ -1,9 +1,12 @@
 package quire.feature.queues;
 
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.state.Queues;
+import quire.feature.queues.state.Range;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.spi.JournalContext;
@@ -11,7 +14,7 @@ import quire.spi.JournalContext;
 /**
  * Bounds the queues' part of one journal's state, which travels whole to a replica that catches up. It goes by each row's
  * {@linkplain QueueState#weightOf weight}, so no acknowledgement is ever refused for lack of room. Every replica holds that state, so a journal
- * has an even share of the smallest heap among them.
+ * has an even share of the smallest heap among them. It may borrow from other journals while its leader holds little in all.
  */
 public final class QueueBudget {
     public static final int MAX_GROUPS_PER_PARTITION = 200;
@@ -23,6 +26,9 @@ public final class QueueBudget {
     /** The rows may take twice their weight in memory, and the leader has them twice. */
     private static final int HEAP_BYTES_PER_BYTE = 16;
 
+    /** A journal may have so many shares, while the node uses less than this part of all its own. */
+    private static final int BORROWED_SHARES = 4;
+
     /** What a tenant may have though others have filled the journal's share, until that is exceeded by half. */
     private static final long ASSURED_BYTES = 16 << 10;
 
@@ -32,13 +38,20 @@ public final class QueueBudget {
     private final Object2LongOpenHashMap<String> extraByTenant = new Object2LongOpenHashMap<>();
 
     private final JournalContext journal;
+    private final LongSupplier weightOnNode;
     private long extra;
     private @Nullable Topology measured;
     private long journalBytes;
+    private long nodeBytes;
 
-    QueueBudget(JournalContext journal, Supplier<Queues> committed) {
+    QueueBudget(JournalContext journal, Supplier<Queues> committed, LongSupplier weightOnNode) {
+        this.weightOnNode = weightOnNode;
         this.journal = journal;
         this.committed = committed;
+    }
+
+    long uncommittedBytes() {
+        return extra;
     }
 
     void add(String tenant, long bytes) {
@@ -48,10 +61,19 @@ public final class QueueBudget {
         }
     }
 
+    /** It is exact only up to what one queue can use. */
     long spareBytes(String tenant) {
+        measure();
+        long spare = spareBytes(tenant, journalBytes);
+        return spare < (long) Deliveries.MAX_UNFINISHED * Range.BYTES
+                        && weightOnNode.getAsLong() < nodeBytes / BORROWED_SHARES
+                ? spareBytes(tenant, Math.min(MAX_JOURNAL_BYTES, BORROWED_SHARES * journalBytes))
+                : spare;
+    }
+
+    private long spareBytes(String tenant, long share) {
         Queues queues = committed.get();
         long own = queues.weightOf(tenant) + extraByTenant.getLong(tenant);
-        long share = journalBytes();
         long free = share - queues.weight() - extra;
         return Math.max(
                 Math.min(ASSURED_BYTES - own, free + share / 2),
@@ -59,13 +81,15 @@ public final class QueueBudget {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private long journalBytes() {
+    private void measure() {
         Topology topology = journal.topology();
         if (topology != measured) {
             measured = topology;
             journalBytes = MAX_JOURNAL_BYTES;
+            nodeBytes = Long.MAX_VALUE;
             for (Integer id : journal.row().replicas()) {
                 if (topology.node(id) instanceof NodeInfo node && node.heapBytes() > 0) {
+                    nodeBytes = Math.min(nodeBytes, node.heapBytes() / HEAP_BYTES_PER_BYTE);
                     long replicas = topology.journals().stream()
                             .filter(row -> row.replicas().contains(id))
                             .count();
@@ -76,6 +100,5 @@ public final class QueueBudget {
                 }
             }
         }
-        return journalBytes;
     }
 }

@@ -33,6 +33,13 @@ final class QueueNode {
         return context.cluster().catalog();
     }
 
+    /** Of the queues in all its replicas. */
+    long weight() {
+        return context.parts(JournalQueues.class).stream()
+                .mapToLong(JournalQueues::weight)
+                .sum();
+    }
+
     int leaderOf(int journal) {
         return context.cluster().topology().leaderOf(journal);
     }

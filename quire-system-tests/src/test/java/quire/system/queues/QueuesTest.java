@@ -126,7 +126,11 @@ class QueuesTest extends TenantWithQueues {
         createQueue("bulk", "share.record.lock.duration.ms", "600000");
         send("bulk", List.of("stuck"));
         try (var stuck = StockWorkers.subscribe(settings("bulk"), "bulk")) {
-            assertThat(takeOne(stuck).value()).isEqualTo("stuck");
+            ConsumerRecord<String, String> held = takeOne(stuck);
+            assertThat(held.value()).isEqualTo("stuck");
+            // Its client may have sent a further fetch, which would take jobs too. This waits for that to end.
+            stuck.acknowledge(held, AcknowledgeType.RENEW);
+            stuck.commitSync();
             List<String> jobs = numbered(10_000);
             send("bulk", jobs);
 

@@ -59,7 +59,7 @@ class DeliveriesTest {
 
     private static Deliveries queueWith(Range unfinished) {
         return new Deliveries(
-                new QueueRow("g", 1, 1, unfinished.to(), List.of(unfinished), Delays.NONE, Totals.NONE),
+                new QueueRow("g", 1, 1, unfinished.to(), List.of(unfinished), Delays.NONE, Totals.NONE, 0),
                 QueueSettings.DEFAULTS,
                 0);
     }
