@@ -1,5 +1,11 @@
 package quire.groups;
 
+import quire.feature.transactions.protocol.Ruling;
+import quire.feature.transactions.coordinator.TransactionDesk;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import quire.model.metadata.Quota;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -282,6 +288,36 @@ class TransactionalOffsetsTest {
                     .isEqualTo(highestPending > Math.max(0, latest) ? UNSTABLE : latest);
         }
         assertThat(groups.shardStart()).as("it was compacted").isPositive();
+    }
+
+    @Test
+    void aTenantAtItsQuotaCanGoOnCommittingInTransactionsButNotForNewGroups() {
+        groups.commit(5);
+        broker.putTenant("acme", List.of(), Map.of(Quota.GROUP_BYTES, groups.stats().usedBytes()));
+
+        assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
+        end(1, 1, true);
+
+        assertThat(stableOffset()).isEqualTo(9);
+        assertThat(trySend("acme.another", 2, 1).join()).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+
+    @Test
+    void aPartitionThatATransactionAddsIsCalledUnknownOnlyByACurrentCatalog() {
+        broker.transactions.answer = TransactionDesk.Answer.refused(Ruling.FENCED);
+        broker.learntAtSync = List.of(new AdminCommand.CreateTopic("acme.new", 1, Map.of(), TopicIds.newSalt()));
+
+        assertThat(add("acme.new")).as("the coordinator's answer").isEqualTo(Errors.PRODUCER_FENCED);
+        assertThat(add("acme.absent")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        broker.synced = CompletableFuture.completedFuture(false);
+        assertThat(add("acme.absent")).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    private Errors add(String topic) {
+        var request = new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId(ID);
+        request.v3AndBelowTopics().add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(0)));
+        AddPartitionsToTxnResponseData response = groups.ask(request, 3);
+        return Errors.forCode(response.resultsByTopicV3AndBelow().find(topic).resultsByPartition().find(0).partitionErrorCode());
     }
 
     private Errors send(long producerId, long serial, long offset) {

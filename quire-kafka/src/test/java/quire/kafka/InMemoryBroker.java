@@ -89,7 +89,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     volatile long lastCreatorId;
     volatile boolean hasJustWoken;
     /** Confirmed by another node, and still on its way here. */
-    volatile List<AdminCommand> learntAtSync = List.of();
+    public volatile List<AdminCommand> learntAtSync = List.of();
 
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();

@@ -75,8 +75,11 @@ public final class TransactionalProducer {
     }
 
     public SimulatedNode coordinator() {
-        return cluster.node(
-                cluster.coordinators.journalOf(session.transactionalId()).leader());
+        return cluster.node(coordinatingJournal().leader());
+    }
+
+    public JournalRow coordinatingJournal() {
+        return cluster.coordinators.journalOf(session.transactionalId());
     }
 
     private SimulatedTransaction nextTransaction() {

@@ -11,13 +11,9 @@ record RetentionLimits(long ageMillis, long bytes) {
 
     static RetentionLimits of(Topic topic, Catalog catalog) {
         boolean deletes = topic.cleanup().deletes();
-        if (!deletes && topic.cleanup().compacts()) {
-            // A key's last value is wanted however old it is, so not even its tenant's cap takes it.
-            return NONE;
-        }
         long age = deletes
                 ? catalog.tenants().retentionMillis(topic)
-                : catalog.tenants().retentionCapMillis(topic.tenant());
+                : catalog.tenants().retentionCapMillis(topic);
         return new RetentionLimits(
                 age < 0 || age > NO_LIMIT / 4 ? NO_LIMIT : age,
                 !deletes || topic.retentionBytes() < 0 ? NO_LIMIT : topic.retentionBytes());

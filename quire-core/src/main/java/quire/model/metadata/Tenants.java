@@ -112,12 +112,14 @@ public final class Tenants {
     /** The topic's own setting, or its tenant's cap if that is shorter. Negative means for ever. */
     public long retentionMillis(Topic topic) {
         long own = topic.retentionMillis();
-        long cap = retentionCapMillis(topic.tenant());
+        long cap = retentionCapMillis(topic);
         return cap != Quota.UNLIMITED && (own < 0 || own > cap) ? cap : own;
     }
 
-    public long retentionCapMillis(String tenant) {
-        return hasHadRetentionCap ? limit(tenant, Quota.RETENTION_MS) : Quota.UNLIMITED;
+    /** A topic that is only compacted has none, since a key's last value is wanted however old it is. */
+    public long retentionCapMillis(Topic topic) {
+        boolean isTable = topic.cleanup().compacts() && !topic.cleanup().deletes();
+        return hasHadRetentionCap && !isTable ? limit(topic.tenant(), Quota.RETENTION_MS) : Quota.UNLIMITED;
     }
 
     void put(Tenant tenant, ClusterState.Observer observer) {

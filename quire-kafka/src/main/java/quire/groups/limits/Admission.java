@@ -72,9 +72,15 @@ public final class Admission {
         requireRoom(0, needsNoLook ? ifAllNew : growth(request));
     }
 
-    /** Pending offsets lie beside the stored ones, and each names its transaction. */
+    /** Pending offsets lie beside the stored ones, and each names its transaction. That passes, so only what will stay counts as growth. */
     public void commitInTransaction(OffsetCommitRequestData request, String transactionalId) {
-        requireRoom(0, growthIfAllNew(request, Footprint.ELEMENT + 2 * lengthOf(transactionalId)));
+        long pendingBytes = growthIfAllNew(request, Footprint.ELEMENT + 2 * lengthOf(transactionalId));
+        if (group == null || memory.hasRoomToGrow(tenant, pendingBytes)) {
+            requireRoom(0, pendingBytes);
+        } else {
+            requireRoom(0, growth(request));
+            memory.requireRoomForUpkeep(tenant, pendingBytes);
+        }
     }
 
     private static long growthIfAllNew(OffsetCommitRequestData request, long extraBytesEach) {

@@ -396,6 +396,22 @@ public final class PartitionLocator {
                 .thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
     }
 
+    /** The same, but an in-sync follower will do, once it has all that its leader had committed at the call. */
+    public CompletableFuture<List<Location>> locateReplicasForCertain(List<Question> questions, Executor executor) {
+        return locateForCertain(questions, executor).thenCompose(found -> {
+            if (!found.contains(NOT_LEADER)) {
+                return CompletableFuture.completedFuture(found);
+            }
+            for (int i = 0; i < found.size(); i++) {
+                Question question = questions.get(i);
+                if (found.get(i).equals(NOT_LEADER) && locate(question.partition(), question.leaderEpoch(), true) instanceof Location.Here here) {
+                    found.set(i, here);
+                }
+            }
+            return confirm(found, executor);
+        });
+    }
+
     /** Completes once those that are about to be served here are, or after {@link #EARLY_MILLIS}. */
     public CompletableFuture<Void> awaitArrivals(List<Question> questions, Executor executor) {
         return questions.isEmpty()
@@ -431,7 +447,7 @@ public final class PartitionLocator {
             if (location instanceof Location.Here here) {
                 confirmations.computeIfAbsent(
                         here.journal(),
-                        led -> broker.barrier().confirm(here.route().journal(), led));
+                        journal -> here.isLed() ? broker.barrier().confirm(here.route().journal(), journal) : journal.confirm());
             }
         }
         return CompletableFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))
@@ -455,8 +471,9 @@ public final class PartitionLocator {
      * from it, and before saying that it has no such offset or message.
      */
     public boolean isStillHere(Location.Here here) {
+        int journal = here.route().journal();
         return !catalog().isDeleted(here.topic().number())
-                && here.journal().equals(broker.led(here.route().journal()))
+                && here.journal().equals(here.isLed() ? broker.led(journal) : broker.followed(journal))
                 && here.journal().serves(here.route())
                 && catalog().routes().latest(here.route()).equals(here.route());
     }

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.util.Set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -161,6 +162,40 @@ class TransactionTest {
         cluster.runFor(ofSeconds(2));
 
         assertThat(orders.consumeCommitted()).containsExactly("after");
+    }
+
+    @Test
+    void aPowerCutDoesNotRenewATransactionsTimeout() {
+        succeed(startApartFrom(orders).write(orders, "abandoned"));
+        orders.produce("after").awaitAcknowledged();
+        cluster.runFor(ofSeconds(27));
+
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(6));
+
+        assertThat(orders.consumeCommitted()).containsExactly("after");
+    }
+
+    @Test
+    void aCommitIsShownThoughItsCoordinatorCannotReachThePartition() {
+        TransactionalProducer till = startApartFrom(orders);
+        succeed(till.write(orders, "ordered"));
+        Set<Integer> apart = Set.of(till.coordinator().id(), orders.leader().id());
+        cluster.network().hold(sent -> sent.message() instanceof TransactionMessage && apart.containsAll(List.of(sent.from(), sent.to())));
+
+        succeed(till.end(true));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(orders.consumeCommitted()).containsExactly("ordered");
+    }
+
+    private TransactionalProducer startApartFrom(SimulatedPartition partition) {
+        return IntStream.range(0, 20)
+                .mapToObj(i -> start("till" + i, Protocol.KIP_890))
+                .filter(till -> till.coordinator() != partition.leader())
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package quire.system.clients;
 
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -206,6 +207,19 @@ class TransactionalTopicsTest {
 
             work.run();
             assertThat(delivered).hasSameSizeAs(committed.values());
+        }
+    }
+
+    @Test
+    void everyReplicaDescribesAnOpenTransactionAsFindHangingNeeds() throws Exception {
+        var partition = new TopicPartition(create("hanging", Map.of()), 0);
+        long first = new Writer(partition.topic()).write("key", "open");
+
+        for (int node = 1; node <= 3; node++) {
+            var described = CLUSTER.admin().describeProducers(List.of(partition), new DescribeProducersOptions().brokerId(node));
+            assertThat(described.partitionResult(partition).get().activeProducers())
+                    .map(producer -> producer.currentTransactionStartOffset().orElseThrow())
+                    .containsExactly(first);
         }
     }
 

@@ -38,6 +38,8 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     private static final int WAIT_TICKS = 2 * Ticks.PER_SECOND;
     private static final int EXPIRY_TICKS = 10 * Ticks.PER_SECOND;
     private static final int MAX_UPKEEP_ENTRIES = 1000;
+    private static final long STAMP_MILLIS = 2000;
+    private static final long NO_SERIAL = -1;
 
     /** Alone, a request takes five at most. More means that others keep changing its row. */
     private static final int MAX_STEPS = 10;
@@ -58,6 +60,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     private long tick;
     private long nextExpiryTick = EXPIRY_TICKS;
     private boolean isStopped;
+    private boolean mayHaveVoidTransactions = true;
 
     /** Once the log is open. */
     ActiveCoordinator(NodeContext node, JournalContext journal, ControlLog log) {
@@ -193,6 +196,8 @@ final class ActiveCoordinator implements TransactionRules.Facts {
             return;
         }
         keepUp(table().overdueAt(journal.nowMillis()), TransactionRules::timeOut);
+        abortVoidTransactions();
+        stampTime();
         keepUp(
                 sender.tick(table()).stream(),
                 row -> new CoordinatorEntry.Settle(
@@ -202,6 +207,22 @@ final class ActiveCoordinator implements TransactionRules.Facts {
                     limits.expiredAt(journal.nowMillis()),
                     row -> new CoordinatorEntry.ForgetId(row.transactionalId(), row.revision()));
             nextExpiryTick = tick + (inUpkeep.size() < MAX_UPKEEP_ENTRIES ? EXPIRY_TICKS : 1);
+        }
+    }
+
+    /** They can never commit, and their producers may never come back to hear that. */
+    private void abortVoidTransactions() {
+        mayHaveVoidTransactions = mayHaveVoidTransactions && table().open().anyMatch(this::predatesLoss);
+        if (mayHaveVoidTransactions) {
+            keepUp(table().open().filter(this::predatesLoss), TransactionRules::timeOut);
+        }
+    }
+
+    /** If all replicas crash, the journal's time goes back to its last entry. So while timeouts run, one that does nothing follows. */
+    private void stampTime() {
+        if (journal.nowMillis() - journal.replica().state().timeMillis() >= STAMP_MILLIS
+                && journal.replica().end() == journal.replica().state().position()) {
+            keepUp(table().open().limit(1), row -> new CoordinatorEntry.Settle(row.transactionalId(), NO_SERIAL));
         }
     }
 

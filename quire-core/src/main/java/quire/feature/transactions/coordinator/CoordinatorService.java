@@ -1,5 +1,6 @@
 package quire.feature.transactions.coordinator;
 
+import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class CoordinatorService implements TransactionDesk {
     @Override
     public void subscribe(Inbox inbox) {
         inbox.on(EndOffsets.class, this::endOffsets);
+        inbox.on(RelayEnd.class, (from, request) -> DecisionSender.relay(node, from, request));
     }
 
     @Override

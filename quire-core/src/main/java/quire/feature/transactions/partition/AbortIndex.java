@@ -1,5 +1,8 @@
 package quire.feature.transactions.partition;
 
+import quire.spi.PieceView;
+import quire.model.OffsetGaps;
+import quire.model.codec.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,10 +18,28 @@ import quire.model.entry.Abort;
  * newest and the longest, and only knows where the rest lie. A reader finds those by their markers ({@link AbortScan}), which are
  * never far from their batches, since they are the short ones. Immutable.
  *
+ * <p>A scan can't follow a transaction across a gap, in which its marker may have been lost. So once a gap is <b>noted</b>, the aborts
+ * that span it stay listed.
+ *
  * @param listed in the order of their markers
  */
-record AbortIndex(List<Abort> listed, Unlisted unlisted) {
-    static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE);
+record AbortIndex(List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap> notedGaps) {
+    static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE, List.of());
+
+    /** @param doubtFrom see {@link #doubtAt} */
+    record NotedGap(long start, long doubtFrom) {
+        boolean isSpannedBy(Abort abort) {
+            return abort.firstOffset() < start && start <= abort.markerOffset();
+        }
+
+        void write(ByteWriter out) {
+            out.int64(start).int64(doubtFrom);
+        }
+
+        static NotedGap read(ByteReader in) {
+            return new NotedGap(in.int64(), in.int64());
+        }
+    }
 
     /**
      * @param from the lowest of their first offsets
@@ -59,16 +80,36 @@ record AbortIndex(List<Abort> listed, Unlisted unlisted) {
     }
 
     AbortIndex with(Abort latest) {
-        return new AbortIndex(Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted);
+        return new AbortIndex(Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted, notedGaps);
+    }
+
+    /** A transaction that is undecided where a gap starts may be an unlisted abort only if it began at the offset given, or later. */
+    long doubtAt(long gapStart) {
+        for (NotedGap gap : notedGaps) {
+            if (gap.start() == gapStart) {
+                return gap.doubtFrom();
+            }
+        }
+        return unlisted.to() <= gapStart ? Long.MAX_VALUE : Math.max(unlisted.from(), gapStart - unlisted.longest());
+    }
+
+    /** With all the gaps among a partition's uncleaned messages noted. */
+    AbortIndex notingGapsOf(PieceView piece) {
+        return notingGaps(piece.piece().gaps().all().stream().map(OffsetGaps.Gap::from).filter(start -> start > piece.firstUncleanedOffset()).toList());
+    }
+
+    AbortIndex notingGaps(List<Long> starts) {
+        return new AbortIndex(listed, unlisted, starts.stream().map(start -> new NotedGap(start, doubtAt(start))).toList());
     }
 
     /** Leaves room for another. A full list is halved, so that few aborts pay for sorting it. */
     AbortIndex listingFewerThan(int most) {
-        if (listed.size() < most) {
+        List<Abort> findable = notedGaps.isEmpty() ? listed : listed.stream().filter(abort -> notedGaps.stream().noneMatch(gap -> gap.isSpannedBy(abort))).toList();
+        if (findable.size() < most) {
             return this;
         }
         int kept = most / 4;
-        Set<Abort> dropped = listed.subList(0, listed.size() - kept).stream()
+        Set<Abort> dropped = findable.subList(0, findable.size() - kept).stream()
                 .sorted(Comparator.comparingLong(Abort::length)
                         .thenComparingLong(Abort::markerOffset)
                         .reversed())
@@ -79,7 +120,7 @@ record AbortIndex(List<Abort> listed, Unlisted unlisted) {
             wider = wider.with(abort);
         }
         return new AbortIndex(
-                listed.stream().filter(abort -> !dropped.contains(abort)).toList(), wider);
+                listed.stream().filter(abort -> !dropped.contains(abort)).toList(), wider, notedGaps);
     }
 
     /** Without those that lie wholly before an offset. */
@@ -91,14 +132,15 @@ record AbortIndex(List<Abort> listed, Unlisted unlisted) {
                         : listed.stream()
                                 .filter(abort -> abort.markerOffset() >= offset)
                                 .toList(),
-                unlisted.to() > offset ? unlisted : Unlisted.NONE);
+                unlisted.to() > offset ? unlisted : Unlisted.NONE,
+ notedGaps.stream().filter(gap -> gap.start() > offset).toList());
     }
 
     void write(ByteWriter out) {
-        out.structs(listed, Abort::write).struct(unlisted, Unlisted::write);
+        out.structs(listed, Abort::write).struct(unlisted, Unlisted::write).structs(notedGaps, NotedGap::write);
     }
 
     static AbortIndex read(ByteReader in) {
-        return new AbortIndex(in.structs(Abort::read), in.struct(Unlisted::read));
+        return new AbortIndex(in.structs(Abort::read), in.struct(Unlisted::read), in.structs(NotedGap::read));
     }
 }

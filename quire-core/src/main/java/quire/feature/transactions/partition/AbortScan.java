@@ -61,9 +61,9 @@ final class AbortScan {
                 && (undecided.isEmpty() || undecided.firstEntry().getValue() >= range.to());
     }
 
-    void add(BatchBytes batch, OffsetRange wanted) {
+    void add(BatchBytes batch, OffsetRange wanted, AbortIndex index) {
         if (batch.baseOffset() > position) {
-            skipLostOffsets(batch.baseOffset());
+            skipLostOffsets(batch.baseOffset(), index);
         }
         if (position >= wanted.to() && found.size() >= MAX_ABORTS_AHEAD) {
             followedUntil = Math.min(followedUntil, position);
@@ -79,9 +79,14 @@ final class AbortScan {
         position = batch.endOffset();
     }
 
-    /** A restore or an accepted loss has taken them. A transaction whose marker may have been among them counts as aborted. */
-    void skipLostOffsets(long end) {
-        undecided.forEach((producerId, first) -> found.add(new Abort(producerId, first, position)));
+    /** A restore or an accepted loss has taken them, perhaps with markers. What the index can't vouch for counts as aborted. */
+    void skipLostOffsets(long end, AbortIndex index) {
+        long doubtFrom = index.doubtAt(position);
+        undecided.forEach((producerId, first) -> {
+            if (first >= doubtFrom) {
+                found.add(new Abort(producerId, first, position));
+            }
+        });
         undecided.clear();
         position = end;
     }

@@ -89,7 +89,7 @@ final class AbortSearches {
         OffsetRange range = search.range;
         AbortIndex.Unlisted unlisted = search.index.unlisted();
         if (!scan.hasAnswered(range, unlisted) && isAtEnd(search, scan.position())) {
-            scan.skipLostOffsets(unlisted.to());
+            scan.skipLostOffsets(unlisted.to(), search.index);
         }
         if (search.result.isDone()) {
             keep(scan);
@@ -116,7 +116,7 @@ final class AbortSearches {
         if (batches == null || batches.isEmpty() || !isIntact(search.state, search.range)) {
             fail(search.result, "the markers can't be read");
         } else {
-            batches.forEach(batch -> scan.add(batch, search.range));
+            batches.forEach(batch -> scan.add(batch, search.range, search.index));
         }
         advance(search, scan);
     }

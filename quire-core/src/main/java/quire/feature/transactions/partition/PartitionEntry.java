@@ -1,5 +1,6 @@
 package quire.feature.transactions.partition;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.feature.transactions.protocol.ProducerSession;
 import quire.model.codec.ByteReader;
@@ -29,6 +30,15 @@ public sealed interface PartitionEntry extends FeaturePayload {
         }
     }
 
+    /** Comes before an abort, if the partition has gaps that its {@link AbortIndex} hasn't noted. */
+    @Since(2)
+    record NoteGaps(long pieceId) implements PartitionEntry {
+        @Override
+        public int fieldBytes() {
+            return Long.BYTES;
+        }
+    }
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("entry of a partition's transactions")
             .add(
                     160,
@@ -44,5 +54,6 @@ public sealed interface PartitionEntry extends FeaturePayload {
                     (m, out) -> out.int64(m.producerId())
                             .list(m.pieceIds(), (id, o) -> o.int64(id))
                             .int32(m.mostListed()),
-                    in -> new AbortTransaction(in.int64(), in.list(ByteReader::int64), in.int32()));
+                    in -> new AbortTransaction(in.int64(), in.list(ByteReader::int64), in.int32()))
+.add(162, NoteGaps.class, (m, out) -> out.int64(m.pieceId()), in -> new NoteGaps(in.int64()));
 }

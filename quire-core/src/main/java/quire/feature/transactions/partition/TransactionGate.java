@@ -75,7 +75,7 @@ public final class TransactionGate {
     public @Nullable OpenTransaction openFor(long pieceId, ProducerSession producer) {
         return writer.openIn(pieceId, producer.producerId()) instanceof OpenTransaction open
                         && open.producer().equals(producer)
-                        && !open.isAborting()
+                        && !open.isAborting() && !writer.mayHaveEnded(pieceId, open)
                 ? open
                 : null;
     }
@@ -201,9 +201,11 @@ public final class TransactionGate {
         }
         writer.end(answer.previous(), List.of(route));
         if (writer.openIn(route.pieceId(), applicant.producer().producerId()) instanceof OpenTransaction open) {
-            boolean isThisOne =
-                    open.serial() == answer.serial() && open.equals(openFor(route.pieceId(), applicant.producer()));
-            return isThisOne ? Outcome.OK : Outcome.UNAVAILABLE;
+            if (open.serial() != answer.serial()) {
+                return Outcome.UNAVAILABLE;
+            }
+            writer.vouchFor(route.pieceId(), open);
+            return open.equals(openFor(route.pieceId(), applicant.producer())) ? Outcome.OK : Outcome.UNAVAILABLE;
         }
         if (log.headroom() == Headroom.EXHAUSTED) {
             return Outcome.DISK_FULL;

@@ -1,5 +1,8 @@
 package quire.feature.transactions.partition;
 
+import quire.spi.PieceView;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +53,7 @@ final class TransactionWriter {
     private final PartitionTransactions committed;
     private final Map<Key, Appended> latest = new HashMap<>();
     private final ArrayDeque<Appended> uncommitted = new ArrayDeque<>();
+    private final Set<Key> vouchedFor = new HashSet<>();
     private final OpenBytes uncommittedBytes = new OpenBytes();
 
     TransactionWriter(NodeContext node, JournalContext journal, ControlLog log, Sequencer sequencer) {
@@ -75,6 +79,22 @@ final class TransactionWriter {
         return !latest.isEmpty() && latest.get(new Key(pieceId, producerId)) instanceof Appended appended
                 ? appended.open()
                 : committed.row(pieceId).openOf(producerId);
+    }
+
+    /** Whether its marker may have been lost, so that its producer may have gone on to another transaction. */
+    boolean mayHaveEnded(long pieceId, OpenTransaction open) {
+        return open.firstOffset() < node.cluster().acceptedLosses().offsetFloor()
+                && state.partition(pieceId) instanceof PieceView piece
+                && (open.firstOffset() < piece.firstRetainedOffset()
+                        || piece.piece().gaps().all().stream().anyMatch(gap -> gap.to() > open.firstOffset()))
+                && !vouchedFor.contains(new Key(pieceId, open.producerId()));
+    }
+
+    /** Its coordinator has said that it is still open. */
+    void vouchFor(long pieceId, OpenTransaction open) {
+        if (mayHaveEnded(pieceId, open)) {
+            vouchedFor.add(new Key(pieceId, open.producerId()));
+        }
     }
 
     boolean hasRoomIn(long pieceId, String tenant) {
@@ -120,12 +140,22 @@ final class TransactionWriter {
             }
         }
         if (!aborting.isEmpty()) {
+            aborting.forEach(this::noteGaps);
             log.appendControl(new PartitionEntry.AbortTransaction(decision.producerId(), aborting, mostListedAborts()));
         }
         markers.forEach((route, marker) -> append(
                 new Key(route.pieceId(), marker.producerId()),
                 null,
                 sequencer.place(marker, route.pieceId(), route.clientEpoch(state.epoch()))));
+    }
+
+    private void noteGaps(long pieceId) {
+        AbortIndex index = committed.row(pieceId).aborts();
+        if (state.partition(pieceId) instanceof PieceView piece
+                && node.cluster().versions().allows(2)
+                && !index.notingGapsOf(piece).notedGaps().equals(index.notedGaps())) {
+            log.appendControl(new PartitionEntry.NoteGaps(pieceId));
+        }
     }
 
     /** The transaction that is open in the partition, if the decision is its own or a later one's. */
@@ -157,6 +187,7 @@ final class TransactionWriter {
         CompletableFuture<Outcome> outcome = log.appendControl(entry);
         var appended = new Appended(key, open, journal.replica().end(), outcome);
         latest.put(key, appended);
+        vouchedFor.remove(key);
         uncommitted.add(appended);
     }
 

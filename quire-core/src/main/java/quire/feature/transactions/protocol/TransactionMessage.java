@@ -1,5 +1,6 @@
 package quire.feature.transactions.protocol;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
@@ -78,6 +79,17 @@ public sealed interface TransactionMessage extends Message {
     record EndOffsets(long id, String transactionalId, Decision decision, long partitionId)
             implements TransactionMessage {}
 
+    /**
+     * To a third node, from a coordinator that the journal's leader doesn't answer. That node sends the leader {@link EndOffsets} for a
+     * shard, or else {@link EndTransaction}, and passes the answer back.
+     */
+    @Since(2)
+    record RelayEnd(long id, int journal, String transactionalId, Decision decision, List<Long> partitionIds, boolean isShard) implements TransactionMessage {
+        public TransactionMessage direct(long callId) {
+            return isShard ? new EndOffsets(callId, transactionalId, decision, partitionIds.getFirst()) : new EndTransaction(journal, callId, decision, partitionIds);
+        }
+    }
+
     MessageFamily<TransactionMessage> FAMILY = new MessageFamily<>(TransactionMessage.class, 240, 251)
             .add(
                     240,
@@ -141,7 +153,9 @@ public sealed interface TransactionMessage extends Message {
                             .string(m.transactionalId())
                             .struct(m.decision(), Decision::write)
                             .int64(m.partitionId()),
-                    in -> new EndOffsets(in.int64(), in.string(), in.struct(Decision::read), in.int64()));
+                    in -> new EndOffsets(in.int64(), in.string(), in.struct(Decision::read), in.int64()))
+.add(247, RelayEnd.class, (m, out) -> out.int64(m.id()).int32(m.journal()).string(m.transactionalId()).struct(m.decision(), Decision::write).list(m.partitionIds(), TransactionMessage::writeId).bool(m.isShard()),
+in -> new RelayEnd(in.int64(), in.int32(), in.string(), in.struct(Decision::read), in.list(ByteReader::int64), in.bool()));
 
     private static void writeId(long partitionId, ByteWriter out) {
         out.int64(partitionId);

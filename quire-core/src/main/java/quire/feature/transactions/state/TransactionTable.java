@@ -73,6 +73,10 @@ public final class TransactionTable implements JournalStateMachine {
                 : List.of();
     }
 
+    public Stream<TransactionRow> open() {
+        return open.stream();
+    }
+
     public Stream<TransactionRow> overdueAt(long nowMillis) {
         return open.stream().takeWhile(row -> row.deadlineMillis() <= nowMillis);
     }

@@ -54,7 +54,7 @@ class AbortScanTest {
 
     private Set<Long> hiddenIn(OffsetRange range, AbortScan scan) {
         while (!scan.hasAnswered(range, index.unlisted())) {
-            scan.add(log.get((int) scan.position()), range);
+            scan.add(log.get((int) scan.position()), range, index);
             scannedBatches++;
         }
         var aborts =
@@ -133,15 +133,16 @@ class AbortScanTest {
     }
 
     @Test
-    void aTransactionWhoseMarkerMayBeLostCountsAsAbortedButItsProducersNextDoesNot() {
+    void anUnlistedAbortWhoseMarkerIsLostStillCountsButItsProducersNextDoesNot() {
         write(1);
         end(1, false);
         write(1);
         end(1, true);
+        index = index.listingFewerThan(1).notingGaps(List.of(1L));
         var range = new OffsetRange(0, 0, 4);
         var scan = new AbortScan(0, 0);
 
-        IntStream.of(0, 2, 3).forEach(offset -> scan.add(log.get(offset), range));
+        IntStream.of(0, 2, 3).forEach(offset -> scan.add(log.get(offset), range, index));
 
         assertThat(scan.take(range)).containsExactly(new Abort(1, 0, 1));
     }

@@ -79,7 +79,7 @@ final class DivergenceChecks {
     private CompletableFuture<Result> ifConfirmed(Location.Here here, Result result) {
         return here.journal()
                 .confirm()
-                .thenApply(confirmed -> confirmed && directory.isStillHere(here)
+                .thenApply(confirmed -> confirmed && here.isLed() && directory.isStillHere(here)
                         ? result
                         : new Result(result.portion(), result.leaderEpoch(), Errors.NOT_LEADER_OR_FOLLOWER, null));
     }

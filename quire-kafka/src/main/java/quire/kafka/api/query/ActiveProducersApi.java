@@ -30,7 +30,7 @@ import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 
-/** DescribeProducers: the idempotent producers that a partition's leader has in memory, and their open transactions. */
+/** DescribeProducers: the idempotent producers that a partition's leader or in-sync follower has in memory, and their open transactions. */
 public record ActiveProducersApi(PartitionLocator directory) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
 
@@ -67,7 +67,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
                 .toList();
         return directory
                 .seenBy(context.caller(), AclOperation.READ)
-                .locateForCertain(questions, context.executor())
+                .locateReplicasForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
     }
 

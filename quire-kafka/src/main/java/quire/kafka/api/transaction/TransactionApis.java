@@ -119,9 +119,22 @@ public record TransactionApis(Broker broker) {
         return answer.row() instanceof TransactionRow row ? (short) row.grant().epoch() : RecordBatch.NO_PRODUCER_EPOCH;
     }
 
-    /** All are added, or none. Clients try again after an unknown partition, so this node's catalog may be behind. */
+    /** Only a catalog that is known to be current may call a partition unknown. */
     private CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(
             RequestContext context, AddPartitionsToTxnRequestData request) {
+        boolean knowsAll = request.v3AndBelowTopics().stream()
+                .filter(asked -> context.caller().mayOnTopic(AclOperation.WRITE, asked.name()))
+                .allMatch(asked -> broker.cluster().catalog().topic(asked.name()) instanceof Topic topic
+                        && asked.partitions().stream().allMatch(index -> index >= 0 && index < topic.partitionCount()));
+        return knowsAll
+                ? addPartitions(context, request, false)
+                : broker.sync().thenComposeAsync(isCurrent -> addPartitions(context, request, isCurrent), context.executor());
+    }
+
+    /** All are added, or none. */
+    private CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(
+            RequestContext context, AddPartitionsToTxnRequestData request, boolean isCatalogCurrent) {
+        Errors ifAbsent = isCatalogCurrent ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.COORDINATOR_LOAD_IN_PROGRESS;
         var response = new AddPartitionsToTxnResponseData();
         List<AddPartitionsToTxnPartitionResult> acceptable = new ArrayList<>();
         List<Long> partitionIds = new ArrayList<>();
@@ -138,7 +151,7 @@ public record TransactionApis(Broker broker) {
                     partitionIds.add(topic.partitionId(index));
                 } else {
                     result.setPartitionErrorCode(
-                            (mayWrite ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.TOPIC_AUTHORIZATION_FAILED).code());
+                            (mayWrite ? ifAbsent : Errors.TOPIC_AUTHORIZATION_FAILED).code());
                 }
             }
         }
