@@ -1,11 +1,5 @@
 package quire.groups;
 
-import quire.feature.transactions.protocol.Ruling;
-import quire.feature.transactions.coordinator.TransactionDesk;
-import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
-import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
-import quire.model.metadata.Quota;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -17,6 +11,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
@@ -37,7 +34,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quire.feature.transactions.coordinator.TransactionDesk;
 import quire.feature.transactions.protocol.Decision;
+import quire.feature.transactions.protocol.Ruling;
 import quire.feature.transactions.protocol.TransactionMessage.Enlisted;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.ScriptedTransactions;
@@ -45,6 +44,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Change;
+import quire.model.metadata.Quota;
 
 class TransactionalOffsetsTest {
     private static final String ID = "acme.payments";
@@ -293,7 +293,8 @@ class TransactionalOffsetsTest {
     @Test
     void aTenantAtItsQuotaCanGoOnCommittingInTransactionsButNotForNewGroups() {
         groups.commit(5);
-        broker.putTenant("acme", List.of(), Map.of(Quota.GROUP_BYTES, groups.stats().usedBytes()));
+        broker.putTenant(
+                "acme", List.of(), Map.of(Quota.GROUP_BYTES, groups.stats().usedBytes()));
 
         assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
         end(1, 1, true);
@@ -315,9 +316,14 @@ class TransactionalOffsetsTest {
 
     private Errors add(String topic) {
         var request = new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId(ID);
-        request.v3AndBelowTopics().add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(0)));
+        request.v3AndBelowTopics()
+                .add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(0)));
         AddPartitionsToTxnResponseData response = groups.ask(request, 3);
-        return Errors.forCode(response.resultsByTopicV3AndBelow().find(topic).resultsByPartition().find(0).partitionErrorCode());
+        return Errors.forCode(response.resultsByTopicV3AndBelow()
+                .find(topic)
+                .resultsByPartition()
+                .find(0)
+                .partitionErrorCode());
     }
 
     private Errors send(long producerId, long serial, long offset) {

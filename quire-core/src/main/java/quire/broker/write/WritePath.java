@@ -158,6 +158,9 @@ public final class WritePath {
         var sender = new Sequencer.Sender(
                 isOldest, write.retry().style(), outOfSequence.isNotInLog(write), outOfSequence.recalled(write));
         switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId(), sender)) {
+            case Sequencer.Verdict verdict
+            when transactional.redoesAbortedWork(write, verdict) ->
+                admitNew(write, new Sequencer.Fresh(sequencer.nextOffset(write.pieceId())), sender);
             case Sequencer.Repeat(long baseOffset) -> inFlight.awaitRepeat(write, baseOffset);
             case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat, this::submitAgain);
             case Sequencer.MayBeForgotten search -> outOfSequence.recall(write, search, this::submitAgain);

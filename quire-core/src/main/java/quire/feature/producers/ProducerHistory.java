@@ -103,9 +103,9 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
         return (nextSequence() - batch.baseSequence()) & Integer.MAX_VALUE;
     }
 
-    /** The base offset that an earlier copy of this batch was given, or {@link #NOT_SEEN}. */
+    /** The base offset that the latest copy of this batch was given, or {@link #NOT_SEEN}. */
     long offsetOfOriginal(BatchBytes batch, long fingerprint) {
-        for (int i = 0; i < batches.length; i += BATCH_WORDS) {
+        for (int i = batches.length - BATCH_WORDS; i >= 0; i -= BATCH_WORDS) {
             if (batches[i] == sequences(batch) && isCopy(batch, fingerprint, batches[i + 2])) {
                 return batches[i + 1];
             }

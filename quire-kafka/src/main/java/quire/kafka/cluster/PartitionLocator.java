@@ -404,7 +404,8 @@ public final class PartitionLocator {
             }
             for (int i = 0; i < found.size(); i++) {
                 Question question = questions.get(i);
-                if (found.get(i).equals(NOT_LEADER) && locate(question.partition(), question.leaderEpoch(), true) instanceof Location.Here here) {
+                if (found.get(i).equals(NOT_LEADER)
+                        && locate(question.partition(), question.leaderEpoch(), true) instanceof Location.Here here) {
                     found.set(i, here);
                 }
             }
@@ -447,7 +448,9 @@ public final class PartitionLocator {
             if (location instanceof Location.Here here) {
                 confirmations.computeIfAbsent(
                         here.journal(),
-                        journal -> here.isLed() ? broker.barrier().confirm(here.route().journal(), journal) : journal.confirm());
+                        journal -> here.isLed()
+                                ? broker.barrier().confirm(here.route().journal(), journal)
+                                : journal.confirm());
             }
         }
         return CompletableFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))

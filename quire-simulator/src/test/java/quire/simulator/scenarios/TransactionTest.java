@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import java.util.Set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -182,7 +182,9 @@ class TransactionTest {
         TransactionalProducer till = startApartFrom(orders);
         succeed(till.write(orders, "ordered"));
         Set<Integer> apart = Set.of(till.coordinator().id(), orders.leader().id());
-        cluster.network().hold(sent -> sent.message() instanceof TransactionMessage && apart.containsAll(List.of(sent.from(), sent.to())));
+        cluster.network()
+                .hold(sent -> sent.message() instanceof TransactionMessage
+                        && apart.containsAll(List.of(sent.from(), sent.to())));
 
         succeed(till.end(true));
         cluster.runFor(ofSeconds(3));
@@ -213,12 +215,33 @@ class TransactionTest {
     @Test
     void aBatchOfAnAbortedTransactionIsNotAcknowledgedAsPartOfTheNext() {
         TransactionalProducer till = start("till", Protocol.OLDER);
+        Attempt.Content aborted = till.batch("ordered", 0);
         succeed(till.write(orders, "ordered"));
         succeed(till.end(false));
         succeed(till.add(orders));
 
+        assertThat(orders.produce(aborted).awaitOutcome()).isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
+    }
+
+    @Test
+    void aClientThatReusesSequencesCanRepeatAnAbortedTransactionButNotACommittedOne() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        succeed(till.add(orders));
+        orders.produceUnableToGoBack(till.batch("ordered", 0)).awaitAcknowledged();
+        succeed(till.end(false));
+        succeed(till.add(orders));
+        orders.skipSequences(till.batch("ordered", 0).producerId(), 0);
+
+        long offset = orders.produceUnableToGoBack(till.batch("ordered", 0)).awaitAcknowledged();
+        assertThat(orders.produceUnableToGoBack(till.batch("ordered", 0)).awaitAcknowledged())
+                .as("a retry")
+                .isEqualTo(offset);
+        succeed(till.end(true));
+        succeed(till.add(orders));
+
         assertThat(orders.produceUnableToGoBack(till.batch("ordered", 0)).awaitOutcome())
                 .isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
+        assertThat(orders.consumeCommitted()).containsExactly("ordered");
     }
 
     @Test

@@ -39,8 +39,8 @@ class TransactionsAfterLossTest extends LossStory {
         TransactionalProducer till = start("till");
         TransactionalProducer kiosk = start("kiosk");
         abortOne(till);
-        succeed(till.write(orders, "ordered"));
         succeed(kiosk.write(orders, "cancelled"));
+        succeed(till.write(orders, "ordered"));
         Backup backup = backUp(b);
         write("lost");
         goBackTo(backup);
@@ -71,7 +71,8 @@ class TransactionsAfterLossTest extends LossStory {
     private TransactionalProducer start(String name) {
         TransactionalProducer producer = IntStream.range(0, 100)
                 .mapToObj(i -> new TransactionalProducer(cluster, "acme." + name + i, Protocol.OLDER, ofMinutes(15)))
-                .filter(each -> each.coordinatingJournal().replicas().stream().noneMatch(orders.row().replicas()::contains))
+                .filter(each -> each.coordinatingJournal().replicas().stream()
+                        .noneMatch(orders.row().replicas()::contains))
                 .findFirst()
                 .orElseThrow();
         succeed(producer.init());

@@ -1,6 +1,5 @@
 package quire.system.clients;
 
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -216,7 +216,8 @@ class TransactionalTopicsTest {
         long first = new Writer(partition.topic()).write("key", "open");
 
         for (int node = 1; node <= 3; node++) {
-            var described = CLUSTER.admin().describeProducers(List.of(partition), new DescribeProducersOptions().brokerId(node));
+            var described = CLUSTER.admin()
+                    .describeProducers(List.of(partition), new DescribeProducersOptions().brokerId(node));
             assertThat(described.partitionResult(partition).get().activeProducers())
                     .map(producer -> producer.currentTransactionStartOffset().orElseThrow())
                     .containsExactly(first);

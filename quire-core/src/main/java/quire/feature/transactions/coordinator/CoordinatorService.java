@@ -1,6 +1,5 @@
 package quire.feature.transactions.coordinator;
 
-import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import quire.feature.transactions.protocol.TransactionMessage.DecisionTold;
 import quire.feature.transactions.protocol.TransactionMessage.EndOffsets;
 import quire.feature.transactions.protocol.TransactionMessage.Enlist;
 import quire.feature.transactions.protocol.TransactionMessage.Enlisted;
+import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
 import quire.feature.transactions.protocol.TransactionMessage.TransactionEnded;
 import quire.model.Message;
 import quire.model.PeerReply;

@@ -1,10 +1,5 @@
 package quire.feature.transactions.coordinator;
 
-import quire.model.metadata.Member;
-import quire.model.metadata.JournalRow;
-import quire.model.metadata.Topology;
-import java.util.stream.Stream;
-import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,17 +12,19 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import quire.feature.transactions.protocol.Decision;
-import quire.feature.transactions.protocol.TransactionMessage.EndOffsets;
-import quire.feature.transactions.protocol.TransactionMessage.EndTransaction;
+import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
 import quire.feature.transactions.protocol.TransactionMessage.TransactionEnded;
 import quire.feature.transactions.state.Ending;
 import quire.feature.transactions.state.TransactionRow;
 import quire.feature.transactions.state.TransactionTable;
-import quire.model.Message;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.model.metadata.Topology;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
@@ -145,21 +142,26 @@ final class DecisionSender {
         }
         byJournal.forEach((journal, all) -> all.stream()
                 .gather(Gatherers.windowFixed(Math.min(all.size(), PARTITIONS_PER_MESSAGE)))
-                .forEach(some ->
-                        ask(delivery, journal, some, false)));
+                .forEach(some -> ask(delivery, journal, some, false)));
         confirm(delivery, deleted);
     }
 
     private void ask(Delivery delivery, int journal, List<Long> partitionIds, boolean isShard) {
-        LongFunction<RelayEnd> end = id -> new RelayEnd(id, journal, delivery.transactionalId, delivery.decision, partitionIds, isShard);
-        if (delivery.silences.get(journal) instanceof Integer silences && node.cluster().versions().allows(2)) {
+        LongFunction<RelayEnd> end =
+                id -> new RelayEnd(id, journal, delivery.transactionalId, delivery.decision, partitionIds, isShard);
+        if (delivery.silences.get(journal) instanceof Integer silences
+                && node.cluster().versions().allows(2)) {
             var _ = node.calls()
                     .ask(() -> relayTo(journal, silences - 1), end::apply, TransactionEnded.class, RELAY_PATIENCE)
                     .thenAccept(reply -> reply.ifPresent(ended -> confirm(delivery, ended.partitionIds())));
         }
         delivery.asked.addAll(partitionIds);
         var _ = node.calls()
-                .ask(() -> node.cluster().topology().leaderOf(journal), id -> end.apply(id).direct(id), TransactionEnded.class, PATIENCE)
+                .ask(
+                        () -> node.cluster().topology().leaderOf(journal),
+                        id -> end.apply(id).direct(id),
+                        TransactionEnded.class,
+                        PATIENCE)
                 .thenAccept(reply -> {
                     if (reply.isEmpty()) {
                         delivery.silences.merge(journal, 1, Integer::sum);
@@ -187,8 +189,13 @@ final class DecisionSender {
     /** The third node's part. */
     static void relay(NodeContext node, Member from, RelayEnd request) {
         var _ = node.calls()
-                .ask(() -> node.cluster().topology().leaderOf(request.journal()), request::direct, TransactionEnded.class, RELAY_PATIENCE)
-                .thenAccept(reply -> reply.ifPresent(ended -> node.network().send(from.node(), new TransactionEnded(request.id(), ended.partitionIds()))));
+                .ask(
+                        () -> node.cluster().topology().leaderOf(request.journal()),
+                        request::direct,
+                        TransactionEnded.class,
+                        RELAY_PATIENCE)
+                .thenAccept(reply -> reply.ifPresent(ended ->
+                        node.network().send(from.node(), new TransactionEnded(request.id(), ended.partitionIds()))));
     }
 
     private static void confirm(Delivery delivery, List<Long> partitionIds) {

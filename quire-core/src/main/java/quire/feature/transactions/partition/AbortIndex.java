@@ -1,17 +1,17 @@
 package quire.feature.transactions.partition;
 
-import quire.spi.PieceView;
-import quire.model.OffsetGaps;
-import quire.model.codec.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quire.model.OffsetGaps;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.entry.Abort;
+import quire.spi.PieceView;
 
 /**
  * A partition's aborted transactions, in bounded space. Most partitions list all that they retain. One that has too many lists the
@@ -23,7 +23,8 @@ import quire.model.entry.Abort;
  *
  * @param listed in the order of their markers
  */
-record AbortIndex(List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap> notedGaps) {
+record AbortIndex(
+        List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap> notedGaps) {
     static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE, List.of());
 
     /** @param doubtFrom see {@link #doubtAt} */
@@ -95,16 +96,28 @@ record AbortIndex(List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap
 
     /** With all the gaps among a partition's uncleaned messages noted. */
     AbortIndex notingGapsOf(PieceView piece) {
-        return notingGaps(piece.piece().gaps().all().stream().map(OffsetGaps.Gap::from).filter(start -> start > piece.firstUncleanedOffset()).toList());
+        return notingGaps(piece.piece().gaps().all().stream()
+                .map(OffsetGaps.Gap::from)
+                .filter(start -> start > piece.firstUncleanedOffset())
+                .toList());
     }
 
     AbortIndex notingGaps(List<Long> starts) {
-        return new AbortIndex(listed, unlisted, starts.stream().map(start -> new NotedGap(start, doubtAt(start))).toList());
+        return new AbortIndex(
+                listed,
+                unlisted,
+                starts.stream()
+                        .map(start -> new NotedGap(start, doubtAt(start)))
+                        .toList());
     }
 
     /** Leaves room for another. A full list is halved, so that few aborts pay for sorting it. */
     AbortIndex listingFewerThan(int most) {
-        List<Abort> findable = notedGaps.isEmpty() ? listed : listed.stream().filter(abort -> notedGaps.stream().noneMatch(gap -> gap.isSpannedBy(abort))).toList();
+        List<Abort> findable = notedGaps.isEmpty()
+                ? listed
+                : listed.stream()
+                        .filter(abort -> notedGaps.stream().noneMatch(gap -> gap.isSpannedBy(abort)))
+                        .toList();
         if (findable.size() < most) {
             return this;
         }
@@ -133,7 +146,7 @@ record AbortIndex(List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap
                                 .filter(abort -> abort.markerOffset() >= offset)
                                 .toList(),
                 unlisted.to() > offset ? unlisted : Unlisted.NONE,
- notedGaps.stream().filter(gap -> gap.start() > offset).toList());
+                notedGaps.stream().filter(gap -> gap.start() > offset).toList());
     }
 
     void write(ByteWriter out) {

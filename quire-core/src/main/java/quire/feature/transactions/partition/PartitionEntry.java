@@ -1,10 +1,10 @@
 package quire.feature.transactions.partition;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.feature.transactions.protocol.ProducerSession;
 import quire.model.codec.ByteReader;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 import quire.model.entry.FeaturePayload;
 
 /** The journal entries, other than batches and markers, that change {@link PartitionTransactions}. */
@@ -55,5 +55,5 @@ public sealed interface PartitionEntry extends FeaturePayload {
                             .list(m.pieceIds(), (id, o) -> o.int64(id))
                             .int32(m.mostListed()),
                     in -> new AbortTransaction(in.int64(), in.list(ByteReader::int64), in.int32()))
-.add(162, NoteGaps.class, (m, out) -> out.int64(m.pieceId()), in -> new NoteGaps(in.int64()));
+            .add(162, NoteGaps.class, (m, out) -> out.int64(m.pieceId()), in -> new NoteGaps(in.int64()));
 }

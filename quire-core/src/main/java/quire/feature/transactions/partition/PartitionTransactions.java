@@ -97,7 +97,10 @@ public final class PartitionTransactions implements JournalStateMachine {
             }
             case PartitionEntry.NoteGaps(long pieceId) -> {
                 if (journal.partition(pieceId) instanceof PieceView piece) {
-                    put(pieceId, new PieceTransactions(row(pieceId).open(), row(pieceId).aborts().notingGapsOf(piece)));
+                    put(
+                            pieceId,
+                            new PieceTransactions(
+                                    row(pieceId).open(), row(pieceId).aborts().notingGapsOf(piece)));
                 }
             }
             case Payload.SealPieces(var pieceIds) -> pieceIds.forEach(pieceId -> put(pieceId, row(pieceId)));

@@ -75,13 +75,20 @@ public final class TransactionGate {
     public @Nullable OpenTransaction openFor(long pieceId, ProducerSession producer) {
         return writer.openIn(pieceId, producer.producerId()) instanceof OpenTransaction open
                         && open.producer().equals(producer)
-                        && !open.isAborting() && !writer.mayHaveEnded(pieceId, open)
+                        && !open.isAborting()
+                        && !writer.mayHaveEnded(pieceId, open)
                 ? open
                 : null;
     }
 
     public boolean hasOpen(long pieceId, long producerId) {
         return writer.openIn(pieceId, producerId) != null;
+    }
+
+    /** Whether that offset lies within one of the producer's transactions that is listed as aborted. */
+    public boolean wasAborted(long pieceId, long producerId, long offset) {
+        return writer.abortsIn(pieceId).listedIn(offset, offset + 1).stream()
+                .anyMatch(abort -> abort.producerId() == producerId);
     }
 
     /** Whether the producer has earlier batches here, which its next must not overtake. */

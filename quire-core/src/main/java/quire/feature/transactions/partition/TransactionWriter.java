@@ -1,14 +1,13 @@
 package quire.feature.transactions.partition;
 
-import quire.spi.PieceView;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.moves.JournalMoves;
@@ -22,6 +21,7 @@ import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.JournalView;
 import quire.spi.NodeContext;
+import quire.spi.PieceView;
 
 /**
  * Appends the entries that begin and end transactions in one leader's partitions. Like the {@link Sequencer}, it lays what is appended
@@ -97,6 +97,10 @@ final class TransactionWriter {
         }
     }
 
+    AbortIndex abortsIn(long pieceId) {
+        return committed.row(pieceId).aborts();
+    }
+
     boolean hasRoomIn(long pieceId, String tenant) {
         return committed.openBytes().leaveRoomBeside(uncommittedBytes, pieceId, tenant);
     }
@@ -150,7 +154,7 @@ final class TransactionWriter {
     }
 
     private void noteGaps(long pieceId) {
-        AbortIndex index = committed.row(pieceId).aborts();
+        AbortIndex index = abortsIn(pieceId);
         if (state.partition(pieceId) instanceof PieceView piece
                 && node.cluster().versions().allows(2)
                 && !index.notingGapsOf(piece).notedGaps().equals(index.notedGaps())) {

@@ -1,12 +1,12 @@
 package quire.feature.transactions.protocol;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.spi.MessageFamily;
 
 /**
@@ -84,9 +84,13 @@ public sealed interface TransactionMessage extends Message {
      * shard, or else {@link EndTransaction}, and passes the answer back.
      */
     @Since(2)
-    record RelayEnd(long id, int journal, String transactionalId, Decision decision, List<Long> partitionIds, boolean isShard) implements TransactionMessage {
+    record RelayEnd(
+            long id, int journal, String transactionalId, Decision decision, List<Long> partitionIds, boolean isShard)
+            implements TransactionMessage {
         public TransactionMessage direct(long callId) {
-            return isShard ? new EndOffsets(callId, transactionalId, decision, partitionIds.getFirst()) : new EndTransaction(journal, callId, decision, partitionIds);
+            return isShard
+                    ? new EndOffsets(callId, transactionalId, decision, partitionIds.getFirst())
+                    : new EndTransaction(journal, callId, decision, partitionIds);
         }
     }
 
@@ -154,8 +158,22 @@ public sealed interface TransactionMessage extends Message {
                             .struct(m.decision(), Decision::write)
                             .int64(m.partitionId()),
                     in -> new EndOffsets(in.int64(), in.string(), in.struct(Decision::read), in.int64()))
-.add(247, RelayEnd.class, (m, out) -> out.int64(m.id()).int32(m.journal()).string(m.transactionalId()).struct(m.decision(), Decision::write).list(m.partitionIds(), TransactionMessage::writeId).bool(m.isShard()),
-in -> new RelayEnd(in.int64(), in.int32(), in.string(), in.struct(Decision::read), in.list(ByteReader::int64), in.bool()));
+            .add(
+                    247,
+                    RelayEnd.class,
+                    (m, out) -> out.int64(m.id())
+                            .int32(m.journal())
+                            .string(m.transactionalId())
+                            .struct(m.decision(), Decision::write)
+                            .list(m.partitionIds(), TransactionMessage::writeId)
+                            .bool(m.isShard()),
+                    in -> new RelayEnd(
+                            in.int64(),
+                            in.int32(),
+                            in.string(),
+                            in.struct(Decision::read),
+                            in.list(ByteReader::int64),
+                            in.bool()));
 
     private static void writeId(long partitionId, ByteWriter out) {
         out.int64(partitionId);

@@ -128,7 +128,8 @@ public record TransactionApis(Broker broker) {
                         && asked.partitions().stream().allMatch(index -> index >= 0 && index < topic.partitionCount()));
         return knowsAll
                 ? addPartitions(context, request, false)
-                : broker.sync().thenComposeAsync(isCurrent -> addPartitions(context, request, isCurrent), context.executor());
+                : broker.sync()
+                        .thenComposeAsync(isCurrent -> addPartitions(context, request, isCurrent), context.executor());
     }
 
     /** All are added, or none. */
@@ -150,8 +151,7 @@ public record TransactionApis(Broker broker) {
                     acceptable.add(result);
                     partitionIds.add(topic.partitionId(index));
                 } else {
-                    result.setPartitionErrorCode(
-                            (mayWrite ? ifAbsent : Errors.TOPIC_AUTHORIZATION_FAILED).code());
+                    result.setPartitionErrorCode((mayWrite ? ifAbsent : Errors.TOPIC_AUTHORIZATION_FAILED).code());
                 }
             }
         }
