@@ -481,7 +481,8 @@ public final class PartitionLocator {
                 && catalog().routes().latest(here.route()).equals(here.route());
     }
 
-    private @Nullable Topic topicWith(PartitionRef partition) {
+    /** Null unless the caller has such a topic, with that partition. */
+    public @Nullable Topic topicWith(PartitionRef partition) {
         Topic topic = topic(partition.name(), partition.topicId());
         return topic != null && has(topic, partition.index()) ? topic : null;
     }

@@ -1,5 +1,6 @@
 package quire.kafka.api.produce;
 
+import quire.model.metadata.JournalRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +180,11 @@ final class ProduceCall {
                 if (directory.topicIfWritesWait(write.partition) instanceof Topic topic) {
                     return tryAppend(write, batch, topic, synced);
                 }
+                if (mayBeForwarded(batch)
+                        && directory.topicWith(write.partition) instanceof Topic topic
+                        && WriteForwarder.targetFor(directory.broker(), topic.number(), write.partition.index()) != JournalRow.NOBODY) {
+                    return tryAppend(write, batch, topic, synced);
+                }
                 write.refuse(error, null);
             }
             case Location.Unknown unknown -> {
@@ -254,8 +260,16 @@ final class ProduceCall {
                     session.connectionFor(exchange, write.client),
                     wantsReply,
                     transaction);
-            directory.broker().produce(topic, write.partition.index(), batch, retry, write);
+            if (mayBeForwarded(batch)) {
+                session.forwarder(directory.broker(), exchange).produce(topic, write.partition.index(), batch, retry, write);
+            } else {
+                directory.broker().produce(topic, write.partition.index(), batch, retry, write);
+            }
         }
+    }
+
+    private boolean mayBeForwarded(BatchBytes batch) {
+        return !wantsReply && batch.producerId() < 0;
     }
 
     /** A refusal of one partition would have such a client send what was stored for the others again, under new sequences. */

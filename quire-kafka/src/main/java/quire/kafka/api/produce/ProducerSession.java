@@ -1,5 +1,6 @@
 package quire.kafka.api.produce;
 
+import quire.broker.Broker;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 import quire.broker.ProducerConnection;
@@ -22,6 +23,7 @@ final class ProducerSession {
     private final LongLinkedOpenHashSet gatedTopics = new LongLinkedOpenHashSet(0);
     private @Nullable RequestBacklog backlog;
     private @Nullable ProducerConnection connection;
+    private @Nullable WriteForwarder forwarder;
     private int unanswered;
     private boolean overlaps;
 
@@ -67,6 +69,13 @@ final class ProducerSession {
             connection.keepOrder();
         }
         return connection;
+    }
+
+    WriteForwarder forwarder(Broker broker, InFlightRequest exchange) {
+        if (forwarder == null) {
+            forwarder = new WriteForwarder(broker, exchange.loop());
+        }
+        return forwarder;
     }
 
     /** A close waits for every answer, since the client would send a stored batch again if it missed one. */
