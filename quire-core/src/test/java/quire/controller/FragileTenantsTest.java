@@ -1,5 +1,6 @@
 package quire.controller;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.controller.BalancingTest.TRAFFIC;
 import static quire.controller.BalancingTest.hotSet;
@@ -109,8 +110,9 @@ class FragileTenantsTest {
         assertThat(cluster.journals(QUIET)).anyMatch(row -> row.replicas().contains(5));
     }
 
-    @Test
-    void aNodeThatWasOnlyLateDoesNotTakeBackJournalsThatHaveSinceBeenPinned() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatWasOnlyLateDoesNotTakeBackJournalsThatHaveSinceBeenPinned(boolean controllerChanges) {
         var cluster = new ModelCluster(3, 600, 1);
         cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
         cluster.traffic.narrow.add(1);
@@ -121,6 +123,10 @@ class FragileTenantsTest {
 
         cluster.traffic.narrow.clear();
         cluster.run(1300);
+        if (controllerChanges) {
+            cluster.replaceController();
+            cluster.run(60);
+        }
 
         assertThat(cluster.isRelieved(1)).isFalse();
         assertThat(leadersOf(cluster, 600, _ -> true)).isEqualTo(leaders);

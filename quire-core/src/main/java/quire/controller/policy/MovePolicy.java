@@ -58,6 +58,9 @@ public final class MovePolicy implements BalancingPolicy {
     /** Nodes that have given up journals with no fault. Nothing justifies a change of leader that could harm a writer. */
     private final Set<Integer> onlyLate = new HashSet<>();
 
+    /** The same may be true of any node that was at work when this controller took over, until another's leaving explains an imbalance. */
+    private final Set<Integer> perhapsOnlyLate = new HashSet<>();
+
     private final Map<Long, Long> keptUntil = new HashMap<>();
     private double meanJournalCost;
     private long handoffsAwaitedTick;
@@ -70,6 +73,7 @@ public final class MovePolicy implements BalancingPolicy {
         this.health = health;
         this.reports = new LoadReports(state.catalog(), mover::isPinned);
         this.rehomer = new TenantRehomer(state.catalog(), mover::isPinned);
+        state.topology().nodes().values().stream().filter(NodeInfo::mayLead).forEach(node -> perhapsOnlyLate.add(node.id()));
     }
 
     @Override
@@ -173,6 +177,7 @@ public final class MovePolicy implements BalancingPolicy {
         for (NodeInfo node : pending.nodes()) {
             if (!node.mayLead()) {
                 onlyLate.remove(node.id());
+                perhapsOnlyLate.removeIf(other -> other == node.id() || !isAway(node));
             } else if (mustNotLead(node.id(), JournalKind.HOT)) {
                 onlyLate.add(node.id());
             }
@@ -189,7 +194,7 @@ public final class MovePolicy implements BalancingPolicy {
             leaders.takeAll(row -> mustNotLead(row.preferredLeader(), kind) && !isPinned(row));
             // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
             if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
-                leaders.evenOut(node -> mayMovePinned && !onlyLate.contains(node));
+                leaders.evenOut(node -> mayMovePinned && !onlyLate.contains(node) && !perhapsOnlyLate.contains(node));
             }
         }
     }

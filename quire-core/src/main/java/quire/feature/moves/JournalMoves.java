@@ -1,5 +1,6 @@
 package quire.feature.moves;
 
+import quire.model.PieceIds;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -125,8 +126,7 @@ public final class JournalMoves implements JournalPart {
     @Override
     public void onApplied(Entry entry) {
         switch (entry.payload()) {
-            // A follower may hear of the route before it applies the batch that opened the partition.
-            case Payload.Batch(long id, BatchBytes bytes) when bytes.baseOffset() == 0 -> sealer.reconsider(id);
+            case Payload.Batch(long id, BatchBytes bytes) -> onBatch(id, bytes);
             case Payload.OpenPartitions(var ids) -> ids.forEach(sealer::reconsider);
             case Payload.SealPieces(var ids) -> {
                 ids.forEach(sealer::reconsider);
@@ -134,6 +134,16 @@ public final class JournalMoves implements JournalPart {
             }
             case Payload.ContinuePieces(var handoffs) -> handoffs.forEach(this::onContinued);
             default -> {}
+        }
+    }
+
+    private void onBatch(long pieceId, BatchBytes bytes) {
+        // A follower may hear of the route before it applies the batch that opened the partition.
+        if (bytes.baseOffset() == 0) {
+            sealer.reconsider(pieceId);
+        }
+        if (!PieceIds.isAnnex(pieceId) && bytes.producerId() < 0) {
+            writers.onPlainBatchApplied(PieceIds.partitionOf(pieceId));
         }
     }
 

@@ -10,7 +10,7 @@ import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 import quire.model.metadata.TopicWriters;
 
-/** Tells the controller of the kinds of writer that a journal's leader has seen, until the catalog shows them. */
+/** Tells the controller of the kinds of writer that a replica has seen, until the catalog shows them. */
 final class WriterReports {
     private static final int MOST_PER_MESSAGE = 1000;
 
@@ -31,6 +31,16 @@ final class WriterReports {
             unrecorded.put(topic.number(), writer);
             // A move may be decided at any moment, but others can share a commit with the next second's news.
             ticksUntilReport = writer == TopicWriters.FRAGILE ? 0 : ticksUntilReport;
+        }
+    }
+
+    /** Its leader may fail before it has reported the writer. Usually the catalog shows that before this replica's turn comes. */
+    void onPlainBatchApplied(long partitionId) {
+        if (catalog.topicOfPartition(partitionId) instanceof Topic topic
+                && writersOf(topic) != TopicWriters.FRAGILE
+                && !topic.name().equals(Topic.GROUPS)) {
+            ticksUntilReport = unrecorded.isEmpty() ? Ticks.PER_SECOND : ticksUntilReport;
+            unrecorded.put(topic.number(), TopicWriters.FRAGILE);
         }
     }
 

@@ -87,10 +87,24 @@ class FragileWriterTest {
     void messagesWhoseWriterWasNeverReportedCountAsFragile() {
         cluster.healAndSettle();
         var leader = first.leader();
-        first.produce("plain").awaitAcknowledged();
+        first.produce(Attempt.Content.idempotent("perhaps from kafkajs", 0, 0)).awaitAcknowledged();
         leader.restart();
         cluster.healAndSettle();
         assertThat(first.topic().writers()).isEqualTo(TopicWriters.NONE);
+
+        assertThat(isMovedForBalance(first)).isFalse();
+        assertThat(first.topic().writers()).isEqualTo(TopicWriters.FRAGILE);
+    }
+
+    @Test
+    void followersReportAPlainWriterWhoseLeaderDiedBeforeItCould() {
+        first.produce(Attempt.Content.idempotent("order", 0, 0)).awaitAcknowledged();
+        cluster.healAndSettle();
+        var leader = first.leader();
+
+        first.produce("plain").awaitAcknowledged();
+        leader.restart();
+        cluster.healAndSettle();
 
         assertThat(isMovedForBalance(first)).isFalse();
         assertThat(first.topic().writers()).isEqualTo(TopicWriters.FRAGILE);
