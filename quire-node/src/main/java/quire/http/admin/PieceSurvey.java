@@ -83,7 +83,7 @@ public record PieceSurvey(NodeView node) {
                     && journal.serves(route)) {
                 confirmations.computeIfAbsent(
                         route.journal(),
-                        _ -> journal.confirm()
+                        id -> broker.barrier().confirm(id, journal)
                                 .completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS));
                 served.add(partition(index, route, pieces(journal, route), journal.gaps(route.pieceId())));
             }
