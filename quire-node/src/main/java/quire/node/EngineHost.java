@@ -1,5 +1,6 @@
 package quire.node;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -89,6 +90,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final CleanerHost cleanerHost;
     private final @Nullable BucketHost bucketHost;
     private final IdleHeap idleHeap;
+    private final FreezeMeter freezes;
     private final SchedulerHints hints = new SchedulerHints();
     private final StarvationMeter starvation = new StarvationMeter();
     private final Store store;
@@ -112,6 +114,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.cleanerHost = CleanerHost.of(new KafkaBatchFormat(), threads("cleaner", 1));
         this.bookmarkFile = new MetadataPositionFile(config.data(), maintenance);
         this.idleHeap = new IdleHeap(config.id(), Runtime.getRuntime()::totalMemory, System::gc);
+        this.freezes = new FreezeMeter(threads("freezes", 1), FreezeMeter::frozenPartOfASecond);
         long heapBytes = Runtime.getRuntime().maxMemory();
         long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
         this.bucketHost = NodeBucket.open(config, heapBytes, () -> threads("tier", TIER_THREADS));
@@ -173,6 +176,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     private void tick() {
         starvation.tick();
+        freezes.tick(System.nanoTime());
         if (bucketHost != null) {
             engine.service(BucketService.class).setStarved(starvation.isStarved());
         }
@@ -440,7 +444,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     @Override
     public List<NodeCondition> faults() {
-        return faults.get();
+        return freezes.keepsFreezing() ? Stream.concat(faults.get().stream(), Stream.of(NodeCondition.SLOW_ANSWERS)).toList() : faults.get();
     }
 
     @Override

@@ -1,15 +1,10 @@
 package quire.node;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import quire.model.Ticks;
 
-/** How long one thread has lately run, and waited for a core, by Linux's count. No clock can tell that wait from sleep. */
+/** How long one thread has lately run, and waited for a core. */
 final class StarvationMeter {
-    private static final Path OF_THIS_THREAD = Path.of("/proc/thread-self/schedstat");
-
     private static final int WAITS_PER_RUN = 3;
     private static final long LEAST_WAIT_NANOS = 300_000_000;
     private static final long TICK_NANOS = Ticks.MILLIS * 1_000_000L;
@@ -24,12 +19,7 @@ final class StarvationMeter {
 
     /** For the thread that is measured. */
     void tick() {
-        try {
-            String[] totals = Files.readString(OF_THIS_THREAD).split(" ", 3);
-            tick(Long.parseLong(totals[0]), Long.parseLong(totals[1]));
-        } catch (IOException noCount) {
-            tick(ranNanos, waitedNanos);
-        }
+        CpuTimes.ofThisThread().ifPresent(times -> tick(times.ranNanos(), times.waitedNanos()));
     }
 
     void tick(long ranEverNanos, long waitedEverNanos) {

@@ -136,7 +136,7 @@ public final class HealthTable {
                 chartOf(node).forget();
             } else if (!signs.isEmpty()) {
                 boolean isLate = readings.ratioAsFollower(node.id()) > Lateness.LATE;
-                chartOf(node).observe(signs, seconds, !isLate);
+                chartOf(node).observe(signs, readings.faultsOf(node.id()), seconds, !isLate);
             }
             if (latenesses.get(node.id()) instanceof Lateness lateness) {
                 judgeLateness(node, lateness, held.getOrDefault(node.id(), List.of()));

@@ -1,5 +1,6 @@
 package quire.controller.health;
 
+import java.util.List;
 import static quire.model.metadata.NodeCondition.HEALTHY;
 
 import java.util.Arrays;
@@ -75,7 +76,8 @@ final class NodeChart {
         isOnFullLink = true;
     }
 
-    void observe(Map<NodeCondition, Double> signs, double seconds, boolean isOnTime) {
+    /** @param admitted what the node knows to be wrong with itself, which no load excuses */
+    void observe(Map<NodeCondition, Double> signs, List<NodeCondition> admitted, double seconds, boolean isOnTime) {
         double rate = carriedBytes / seconds;
         carriedBytes = 0;
         latestRate = (latestRate + 1) % RECENT_SECONDS;
@@ -88,7 +90,7 @@ final class NodeChart {
         cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate) > excusingRate;
         isOnFullLink = false;
         for (NodeCondition each : NodeCondition.values()) {
-            double sign = cameWithLoad && (each.isSlow() || each == NodeCondition.STALLED_DISK)
+            double sign = cameWithLoad && !admitted.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
                     ? NO_NEWS
                     : signs.getOrDefault(each, NO_NEWS);
             evidence.put(each, Math.clamp(evidence.getOrDefault(each, 0.0) + sign, 0, ILL_SECONDS));

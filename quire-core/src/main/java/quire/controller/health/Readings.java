@@ -1,5 +1,6 @@
 package quire.controller.health;
 
+import java.util.List;
 import static quire.model.metadata.NodeCondition.SLOW_ANSWERS;
 import static quire.model.metadata.NodeCondition.SLOW_READS;
 import static quire.model.metadata.NodeCondition.SLOW_WRITES;
@@ -97,6 +98,10 @@ final class Readings {
 
     boolean isWarmingUp(int id) {
         return latest.get(id) instanceof Vitals own && own.isWarmingUp();
+    }
+
+    List<NodeCondition> faultsOf(int id) {
+        return latest.get(id) instanceof Vitals own ? own.faults() : List.of();
     }
 
     long cpuWaitMicros(int id) {

@@ -95,6 +95,19 @@ class SaturationTest {
     }
 
     @Test
+    void aNodeThatKnowsItKeepsFreezingIsDemotedWhateverItsLoadAndItsWaitsForCpu() {
+        busy.reportWaitsForCpu(ofMillis(200));
+        busy.reportFaults(NodeCondition.SLOW_ANSWERS);
+
+        for (int second = 0; second < 6; second++) {
+            busy.reportSentToClients(50 << 20);
+            cluster.runFor(ofSeconds(1));
+        }
+
+        assertThat(busy.journalsLed()).isZero();
+    }
+
+    @Test
     void aPauseOfTheControllersOwnNodeIsNotTakenForBrokenLinks() {
         Skew.quiet(cluster, partitions);
         SimulatedNode controller = cluster.activeController();

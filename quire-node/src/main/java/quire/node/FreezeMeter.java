@@ -1,0 +1,76 @@
+package quire.node;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import quire.model.Ticks;
+
+/**
+ * Tells whether something outside the process keeps freezing it, as a failing host does. Other nodes can't tell that from
+ * overload, which they must excuse. It measures only while the engine's ticks are late.
+ */
+final class FreezeMeter {
+    private static final long LATE_SECOND_NANOS = 1_250_000_000;
+    private static final long TRIAL_NANOS = 1_000_000_000;
+    private static final long NAP_NANOS = 10_000_000;
+    private static final double MOST_FROZEN_PART = 0.3;
+
+    private final Executor thread;
+    private final DoubleSupplier trial;
+
+    private long ticks;
+    private long secondStartNanos;
+    private volatile boolean isInTrial;
+    private volatile boolean keepsFreezing;
+
+    /** @param trial such as {@link #frozenPartOfASecond} */
+    FreezeMeter(Executor thread, DoubleSupplier trial) {
+        this.thread = thread;
+        this.trial = trial;
+    }
+
+    void tick(long nowNanos) {
+        if (ticks++ % Ticks.PER_SECOND != 0) {
+            return;
+        }
+        boolean isLate = ticks > 1 && nowNanos - secondStartNanos > LATE_SECOND_NANOS;
+        secondStartNanos = nowNanos;
+        if (!isLate) {
+            keepsFreezing = false;
+        } else if (!isInTrial) {
+            isInTrial = true;
+            thread.execute(() -> {
+                keepsFreezing = trial.getAsDouble() > MOST_FROZEN_PART;
+                isInTrial = false;
+            });
+        }
+    }
+
+    boolean keepsFreezing() {
+        return keepsFreezing;
+    }
+
+    /** Takes short naps, and gives the part of the time that went neither on those, nor on waits for a core, nor on collections. */
+    static double frozenPartOfASecond() {
+        long collectedBefore = collectingNanos();
+        Optional<CpuTimes> before = CpuTimes.ofThisThread();
+        long startNanos = System.nanoTime();
+        long nappedNanos = 0;
+        for (; System.nanoTime() - startNanos < TRIAL_NANOS; nappedNanos += NAP_NANOS) {
+            LockSupport.parkNanos(NAP_NANOS);
+        }
+        double elapsedNanos = (double) (System.nanoTime() - startNanos);
+        double lateNanos = elapsedNanos - nappedNanos - (collectingNanos() - collectedBefore);
+        return CpuTimes.ofThisThread()
+                .flatMap(after -> before.map(after::since))
+                .map(spent -> (lateNanos - spent.ranNanos() - spent.waitedNanos()) / elapsedNanos)
+                .orElse(0.0);
+    }
+
+    private static long collectingNanos() {
+        return 1_000_000 * ManagementFactory.getGarbageCollectorMXBeans().stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    }
+}
