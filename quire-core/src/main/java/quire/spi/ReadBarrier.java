@@ -73,7 +73,12 @@ public final class ReadBarrier {
                 .confirm()
                 .thenCompose(leads -> leads
                         ? CompletableFuture.completedFuture(true)
-                        : syncIfServing().thenApply(synced -> synced && metadataNames(journal, leadership)));
+                        : askController(journal, leadership));
+    }
+
+    /** The same, by the controller's word alone. */
+    public CompletableFuture<Boolean> askController(int journal, Leadership leadership) {
+        return syncIfServing().thenApply(synced -> synced && metadataNames(journal, leadership));
     }
 
     CompletableFuture<Boolean> syncIfServing() {

@@ -30,6 +30,7 @@ import quire.model.metadata.Topic;
 /** Finds a topic's pieces. The metadata names only each partition's last journal, whose leader knows of the others. */
 public record PieceSurvey(NodeView node) {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final int ASK_CONTROLLER_AFTER_MILLIS = 50;
 
     /** Blocks while it asks all the topic's leaders at once. Has every partition, in order. */
     public PiecesReport ofCluster(Topic topic) {
@@ -83,14 +84,24 @@ public record PieceSurvey(NodeView node) {
                     && journal.serves(route)) {
                 confirmations.computeIfAbsent(
                         route.journal(),
-                        id -> broker.barrier().confirm(id, journal)
-                                .completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS));
+                        id -> confirm(id, journal));
                 served.add(partition(index, route, pieces(journal, route), journal.gaps(route.pieceId())));
             }
         }
         served.removeIf(partition ->
                 !requireNonNull(confirmations.get(partition.journal())).join());
         return new PiecesReport(topic.name(), served);
+    }
+
+    /** One silent follower must not make the partition look as if it were between journals. */
+    private CompletableFuture<Boolean> confirm(int id, LedJournal journal) {
+        CompletableFuture<Boolean> leads = journal.confirm().copy();
+        CompletableFuture.delayedExecutor(ASK_CONTROLLER_AFTER_MILLIS, TimeUnit.MILLISECONDS).execute(() -> {
+            if (!leads.isDone()) {
+                var _ = node.broker().barrier().askController(id, journal).thenApply(named -> named && leads.complete(true));
+            }
+        });
+        return leads.completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS);
     }
 
     private Partition partition(int index, Route route, List<Piece> pieces, OffsetGaps gaps) {
