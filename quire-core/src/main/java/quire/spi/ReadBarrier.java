@@ -71,9 +71,8 @@ public final class ReadBarrier {
     public CompletableFuture<Boolean> confirm(int journal, Leadership leadership) {
         return leadership
                 .confirm()
-                .thenCompose(leads -> leads
-                        ? CompletableFuture.completedFuture(true)
-                        : askController(journal, leadership));
+                .thenCompose(
+                        leads -> leads ? CompletableFuture.completedFuture(true) : askController(journal, leadership));
     }
 
     /** The same, by the controller's word alone. */

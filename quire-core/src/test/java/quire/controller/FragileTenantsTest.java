@@ -1,6 +1,5 @@
 package quire.controller;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.controller.BalancingTest.TRAFFIC;
 import static quire.controller.BalancingTest.hotSet;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.controller.placement.PoolLayout;
 
 /** Balancing at full size, when some tenants' partitions must keep their leaders. */

@@ -1,22 +1,19 @@
 package quire.kafka;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.PRODUCE_BY_NAME;
+import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.fetch;
-import static quire.kafka.Requests.outcome;
+import static quire.kafka.Requests.produce;
 import static quire.kafka.Requests.values;
 import static quire.kafka.TestServer.await;
-import static quire.kafka.Requests.PRODUCE_BY_NAME;
-import static quire.kafka.Requests.produce;
-import static quire.kafka.Requests.batch;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +25,8 @@ import quire.model.metadata.Topic;
 class ForwardedWriteTest {
     private static final String ALARMS = "shop.alarms";
     private static final int OTHER_NODE = 2;
-    private static final List<String> MESSAGES = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
+    private static final List<String> MESSAGES =
+            IntStream.range(0, 200).mapToObj(Integer::toString).toList();
 
     private final TestServer oldLeader = new TestServer(4 << 20);
     private final TestServer newLeader = new TestServer(4 << 20);
@@ -60,7 +58,8 @@ class ForwardedWriteTest {
     @Test
     void messagesAreStoredOnceThoughTheNewLeaderDeclinesAtFirst() throws IOException {
         var questions = new AtomicInteger();
-        oldLeader.broker.otherFrontEnd = question -> questions.incrementAndGet() <= 2 ? declined() : newLeader.broker.ownFrontEnd.apply(question);
+        oldLeader.broker.otherFrontEnd = question ->
+                questions.incrementAndGet() <= 2 ? declined() : newLeader.broker.ownFrontEnd.apply(question);
 
         MESSAGES.forEach(this::send);
 

@@ -13,7 +13,8 @@ record CpuTimes(long ranNanos, long waitedNanos) {
     static Optional<CpuTimes> ofThisThread() {
         try {
             String[] totals = Files.readString(OF_THIS_THREAD).split(" ", 3);
-            return Optional.of(new CpuTimes(Long.parseLong(totals[0]), Long.parseLong(totals[1]))).filter(times -> times.ranNanos > 0);
+            return Optional.of(new CpuTimes(Long.parseLong(totals[0]), Long.parseLong(totals[1])))
+                    .filter(times -> times.ranNanos > 0);
         } catch (IOException noCount) {
             return Optional.empty();
         }

@@ -1,6 +1,5 @@
 package quire.node;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.Host;
@@ -444,7 +444,10 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     @Override
     public List<NodeCondition> faults() {
-        return freezes.keepsFreezing() ? Stream.concat(faults.get().stream(), Stream.of(NodeCondition.SLOW_ANSWERS)).toList() : faults.get();
+        return freezes.keepsFreezing()
+                ? Stream.concat(faults.get().stream(), Stream.of(NodeCondition.SLOW_ANSWERS))
+                        .toList()
+                : faults.get();
     }
 
     @Override

@@ -53,17 +53,20 @@ final class FreezeMeter {
         return keepsFreezing;
     }
 
-    /** Takes short naps, and gives the part of the time that went neither on those, nor on waits for a core, nor on collections. */
+    /** Takes short naps, and gives the part of the time that went neither on those, nor on waits for a core, nor on collections. One pause is free. */
     static double frozenPartOfASecond() {
         long collectedBefore = collectingNanos();
         Optional<CpuTimes> before = CpuTimes.ofThisThread();
         long startNanos = System.nanoTime();
         long nappedNanos = 0;
+        long longestNanos = 0;
         for (; System.nanoTime() - startNanos < TRIAL_NANOS; nappedNanos += NAP_NANOS) {
+            long napStartNanos = System.nanoTime();
             LockSupport.parkNanos(NAP_NANOS);
+            longestNanos = Math.max(longestNanos, System.nanoTime() - napStartNanos);
         }
         double elapsedNanos = (double) (System.nanoTime() - startNanos);
-        double lateNanos = elapsedNanos - nappedNanos - (collectingNanos() - collectedBefore);
+        double lateNanos = elapsedNanos - nappedNanos - longestNanos - (collectingNanos() - collectedBefore);
         return CpuTimes.ofThisThread()
                 .flatMap(after -> before.map(after::since))
                 .map(spent -> (lateNanos - spent.ranNanos() - spent.waitedNanos()) / elapsedNanos)
@@ -71,6 +74,9 @@ final class FreezeMeter {
     }
 
     private static long collectingNanos() {
-        return 1_000_000 * ManagementFactory.getGarbageCollectorMXBeans().stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+        return 1_000_000
+                * ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum();
     }
 }

@@ -1,10 +1,10 @@
 package quire.controller.health;
 
-import java.util.List;
 import static quire.model.metadata.NodeCondition.HEALTHY;
 
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import quire.model.metadata.NodeCondition;
 
@@ -90,9 +90,10 @@ final class NodeChart {
         cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate) > excusingRate;
         isOnFullLink = false;
         for (NodeCondition each : NodeCondition.values()) {
-            double sign = cameWithLoad && !admitted.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
-                    ? NO_NEWS
-                    : signs.getOrDefault(each, NO_NEWS);
+            double sign =
+                    cameWithLoad && !admitted.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
+                            ? NO_NEWS
+                            : signs.getOrDefault(each, NO_NEWS);
             evidence.put(each, Math.clamp(evidence.getOrDefault(each, 0.0) + sign, 0, ILL_SECONDS));
         }
         if (signs.values().stream().allMatch(sign -> sign <= 0)) {

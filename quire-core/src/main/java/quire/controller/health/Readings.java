@@ -1,12 +1,12 @@
 package quire.controller.health;
 
-import java.util.List;
 import static quire.model.metadata.NodeCondition.SLOW_ANSWERS;
 import static quire.model.metadata.NodeCondition.SLOW_READS;
 import static quire.model.metadata.NodeCondition.SLOW_WRITES;
 
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;

@@ -73,7 +73,9 @@ public final class MovePolicy implements BalancingPolicy {
         this.health = health;
         this.reports = new LoadReports(state.catalog(), mover::isPinned);
         this.rehomer = new TenantRehomer(state.catalog(), mover::isPinned);
-        state.topology().nodes().values().stream().filter(NodeInfo::mayLead).forEach(node -> perhapsOnlyLate.add(node.id()));
+        state.topology().nodes().values().stream()
+                .filter(NodeInfo::mayLead)
+                .forEach(node -> perhapsOnlyLate.add(node.id()));
     }
 
     @Override

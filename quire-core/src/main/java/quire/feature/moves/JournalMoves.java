@@ -1,6 +1,5 @@
 package quire.feature.moves;
 
-import quire.model.PieceIds;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.model.JournalMessage;
 import quire.model.Network;
+import quire.model.PieceIds;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
 import quire.model.entry.Handoff;

@@ -82,9 +82,7 @@ public record PieceSurvey(NodeView node) {
             Route route = broker.cluster().catalog().routeOf(topic, index);
             if (led.computeIfAbsent(route.journal(), broker::led) instanceof LedJournal journal
                     && journal.serves(route)) {
-                confirmations.computeIfAbsent(
-                        route.journal(),
-                        id -> confirm(id, journal));
+                confirmations.computeIfAbsent(route.journal(), id -> confirm(id, journal));
                 served.add(partition(index, route, pieces(journal, route), journal.gaps(route.pieceId())));
             }
         }
@@ -96,11 +94,15 @@ public record PieceSurvey(NodeView node) {
     /** One silent follower must not make the partition look as if it were between journals. */
     private CompletableFuture<Boolean> confirm(int id, LedJournal journal) {
         CompletableFuture<Boolean> leads = journal.confirm().copy();
-        CompletableFuture.delayedExecutor(ASK_CONTROLLER_AFTER_MILLIS, TimeUnit.MILLISECONDS).execute(() -> {
-            if (!leads.isDone()) {
-                var _ = node.broker().barrier().askController(id, journal).thenApply(named -> named && leads.complete(true));
-            }
-        });
+        CompletableFuture.delayedExecutor(ASK_CONTROLLER_AFTER_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    if (!leads.isDone()) {
+                        var _ = node.broker()
+                                .barrier()
+                                .askController(id, journal)
+                                .thenApply(named -> named && leads.complete(true));
+                    }
+                });
         return leads.completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS);
     }
 

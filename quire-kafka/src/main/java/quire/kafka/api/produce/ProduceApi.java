@@ -37,7 +37,9 @@ public final class ProduceApi implements Endpoint {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
         var gated = new GatedWriters();
         directory.broker().answerWith(OldLeaders.KIND, gated::answer);
-        directory.broker().answerWith(WriteForwarder.KIND, question -> WriteForwarder.answer(directory.broker(), question));
+        directory
+                .broker()
+                .answerWith(WriteForwarder.KIND, question -> WriteForwarder.answer(directory.broker(), question));
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")

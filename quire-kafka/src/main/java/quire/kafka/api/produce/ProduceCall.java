@@ -1,6 +1,5 @@
 package quire.kafka.api.produce;
 
-import quire.model.metadata.JournalRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +28,7 @@ import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.InFlightRequest;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 
@@ -182,7 +182,8 @@ final class ProduceCall {
                 }
                 if (mayBeForwarded(batch)
                         && directory.topicWith(write.partition) instanceof Topic topic
-                        && WriteForwarder.targetFor(directory.broker(), topic.number(), write.partition.index()) != JournalRow.NOBODY) {
+                        && WriteForwarder.targetFor(directory.broker(), topic.number(), write.partition.index())
+                                != JournalRow.NOBODY) {
                     return tryAppend(write, batch, topic, synced);
                 }
                 write.refuse(error, null);
@@ -261,7 +262,8 @@ final class ProduceCall {
                     wantsReply,
                     transaction);
             if (mayBeForwarded(batch)) {
-                session.forwarder(directory.broker(), exchange).produce(topic, write.partition.index(), batch, retry, write);
+                session.forwarder(directory.broker(), exchange)
+                        .produce(topic, write.partition.index(), batch, retry, write);
             } else {
                 directory.broker().produce(topic, write.partition.index(), batch, retry, write);
             }

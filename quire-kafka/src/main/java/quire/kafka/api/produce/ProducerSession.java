@@ -1,8 +1,8 @@
 package quire.kafka.api.produce;
 
-import quire.broker.Broker;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
 import quire.broker.ProducerConnection;
 import quire.broker.Resends;
 import quire.kafka.cluster.OldLeaders;

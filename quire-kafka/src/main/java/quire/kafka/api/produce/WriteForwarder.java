@@ -89,8 +89,11 @@ final class WriteForwarder {
                 || !(broker.cluster().catalog().topic(topicNumber) instanceof Topic topic)) {
             return JournalRow.NOBODY;
         }
-        JournalRow row = routing.topology().journal(routing.routes().of(topic, partition).journal());
-        return routing.topology().node(row.leader()) instanceof NodeInfo leader && leader.isRunning() && leader.id() != own.id()
+        JournalRow row =
+                routing.topology().journal(routing.routes().of(topic, partition).journal());
+        return routing.topology().node(row.leader()) instanceof NodeInfo leader
+                        && leader.isRunning()
+                        && leader.id() != own.id()
                 ? leader.id()
                 : JournalRow.NOBODY;
     }
@@ -139,9 +142,13 @@ final class WriteForwarder {
     }
 
     private CompletableFuture<Void> ask(int leader, List<Pending> some) {
-        byte[] question = new ByteWriter().int32(KIND).list(some, (one, out) -> one.write.write(out)).toArray();
+        byte[] question = new ByteWriter()
+                .int32(KIND)
+                .list(some, (one, out) -> one.write.write(out))
+                .toArray();
         return broker.askFrontEnd(leader, question)
-                .thenAccept(answer -> answer.map(ByteReader::new).ifPresent(in -> some.forEach(one -> one.isDelivered = in.bool())));
+                .thenAccept(answer ->
+                        answer.map(ByteReader::new).ifPresent(in -> some.forEach(one -> one.isDelivered = in.bool())));
     }
 
     private void onAnswers() {
@@ -168,13 +175,15 @@ final class WriteForwarder {
 
     /** The leader's side. It tells of each write whether it has had its chance here. */
     static CompletableFuture<byte[]> answer(Broker broker, ByteReader question) {
-        List<CompletableFuture<Boolean>> delivered =
-                question.list(Write::read).stream().map(write -> deliver(broker, write)).toList();
-        return CompletableFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
-            var out = new ByteWriter();
-            delivered.forEach(one -> out.bool(one.join()));
-            return out.toArray();
-        });
+        List<CompletableFuture<Boolean>> delivered = question.list(Write::read).stream()
+                .map(write -> deliver(broker, write))
+                .toList();
+        return CompletableFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    var out = new ByteWriter();
+                    delivered.forEach(one -> out.bool(one.join()));
+                    return out.toArray();
+                });
     }
 
     private static CompletableFuture<Boolean> deliver(Broker broker, Write write) {
@@ -183,7 +192,11 @@ final class WriteForwarder {
         }
         var delivered = new CompletableFuture<Boolean>();
         broker.produce(
-                topic, write.partition(), write.batch(), FORWARDED, result -> delivered.complete(!wasTurnedAway(write.batch(), result)));
+                topic,
+                write.partition(),
+                write.batch(),
+                FORWARDED,
+                result -> delivered.complete(!wasTurnedAway(write.batch(), result)));
         return delivered;
     }
 }
