@@ -34,3 +34,7 @@ which it does in any cluster with traffic. That is at most one PUT for each jour
 ## The old prefix
 Taking it over at the restore, or by itself after twelve hours, was rejected. An idle cluster writes nothing, so nothing can show that the old one is gone, and a trial restore would then destroy a live cluster's history.
 So an operator says so, and `quire status` warns until then. Copying everything out would have cost a petabyte's transfer at the target. The passes that exist do the rest: they list the old folders too, and take whatever the map lacks for an orphan.
+
+## Stories for the last four faults
+The young journal, the search by time and the read of a freed piece each have a test that fails without its fix.
+`aCompactedPartitionThatStartsWithinABatchIsNotCopiedAgainAndAgain` passes without its fix too, so it doesn't yet reproduce that fault. The reason isn't known.

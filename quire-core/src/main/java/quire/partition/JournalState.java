@@ -2,11 +2,13 @@ package quire.partition;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetGaps;
@@ -43,6 +45,7 @@ public final class JournalState implements JournalView {
     private MetadataPosition metadataSeen = MetadataPosition.NONE;
 
     private LongOpenHashSet changedPartitions = new LongOpenHashSet();
+    private final List<LongConsumer> watchers = new ArrayList<>(0);
 
     public JournalState() {
         this(StateMachines.ALL);
@@ -51,6 +54,27 @@ public final class JournalState implements JournalView {
     JournalState(List<StateMachineType<?>> types) {
         machines = new JournalMachines(types);
         machines.start(this);
+        types.forEach(type -> machines.get(type).reportChangedPieces(this::tellWatchers));
+    }
+
+    /** The watcher is given the id of each piece that comes, goes or changes, or whose backed-up rows do, in the midst of the entry. */
+    public void watchPieces(LongConsumer watcher) {
+        watchers.add(watcher);
+    }
+
+    public void stopWatching(LongConsumer watcher) {
+        watchers.remove(watcher);
+    }
+
+    private void noteChange(long pieceId) {
+        changedPartitions.add(pieceId);
+        tellWatchers(pieceId);
+    }
+
+    private void tellWatchers(long pieceId) {
+        for (int i = 0; i < watchers.size(); i++) {
+            watchers.get(i).accept(pieceId);
+        }
     }
 
     @Override
@@ -203,11 +227,11 @@ public final class JournalState implements JournalView {
             case Payload.Evictions(var evictions) -> evictions.forEach(this::evict);
             case Payload.DeletePartitions(var ids) -> {
                 ids.forEach(id -> remove(id, entry.timeMillis()));
-                changedPartitions.addAll(ids);
+                ids.forEach(this::noteChange);
             }
             case Payload.OpenPartitions(var ids) -> {
                 ids.forEach(id -> open(id, entry));
-                changedPartitions.addAll(ids);
+                ids.forEach(this::noteChange);
             }
             case Payload.SealPieces(var ids) -> ids.forEach(id -> changeIfOpen(id, Piece::withSeal));
             case Payload.ContinuePieces(var handoffs) -> continuePieces(entry, handoffs);
@@ -220,7 +244,7 @@ public final class JournalState implements JournalView {
                 changeIfOpen(pieceId, piece -> piece.withoutGapsBefore(start));
             case Payload.OpenCopy open -> {
                 partitions.getOrCreate(open.copyId(), _ -> Partition.openCopy(open, entry.timeMillis()));
-                changedPartitions.add(open.copyId());
+                noteChange(open.copyId());
             }
             case Payload.SwapInCopies swap -> swapIn(swap, entry.timeMillis());
             case Payload.MetadataSeen(var bookmark) -> metadataSeen = bookmark;
@@ -257,7 +281,7 @@ public final class JournalState implements JournalView {
         makeReadable.run();
         partition.append(batch.bytes(), sizeBytes, entry.timeMillis());
         totals.addBatch(sizeBytes);
-        changedPartitions.add(batch.partitionId());
+        noteChange(batch.partitionId());
         machines.applyBatch(entry, batch, sizeBytes);
         advanceOver(entry);
     }
@@ -291,7 +315,7 @@ public final class JournalState implements JournalView {
         if (partitions.get(pieceId) instanceof Partition partition
                 && !partition.piece().sealed()) {
             partition.setPiece(change.apply(partition.piece()));
-            changedPartitions.add(pieceId);
+            noteChange(pieceId);
         }
     }
 
@@ -304,7 +328,7 @@ public final class JournalState implements JournalView {
         if (survivor.number() == piece.number()) {
             // Even if it is sealed, since it may have yet to hand over its list, which a trim past no gap would empty.
             partition.setPiece(piece.withGaps(piece.gaps().with(partition.startOffset(), survivor.startOffset())));
-            changedPartitions.add(hole.pieceId());
+            noteChange(hole.pieceId());
         } else {
             changeIfOpen(hole.pieceId(), open -> open.withHoleAround(survivor));
         }
@@ -315,8 +339,8 @@ public final class JournalState implements JournalView {
         if (partitions.get(swap.pieceId()) instanceof Partition open
                 && CopySwap.copiesOf(swap, open, this) instanceof List<Partition> copies) {
             CopySwap.list(swap, open, copies);
-            copies.forEach(copy -> changedPartitions.add(copy.id()));
-            changedPartitions.add(open.id());
+            copies.forEach(copy -> noteChange(copy.id()));
+            noteChange(open.id());
             swap.trims().forEach(trim -> trim(trim, false, nowMillis));
             machines.onTrimmed(open.id(), nowMillis);
         }
@@ -375,7 +399,7 @@ public final class JournalState implements JournalView {
             Partition piece = newcomer.piece();
             partitions.put(piece.id(), piece);
             totals.add(piece);
-            changedPartitions.add(piece.id());
+            noteChange(piece.id());
         }
     }
 
@@ -385,7 +409,7 @@ public final class JournalState implements JournalView {
             totals.subtract(partition);
             partition.trim(trim);
             totals.add(partition);
-            changedPartitions.add(trim.partitionId());
+            noteChange(trim.partitionId());
             machines.onTrimmed(trim.partitionId(), nowMillis);
         }
     }
@@ -395,7 +419,7 @@ public final class JournalState implements JournalView {
             totals.subtract(partition);
             partition.evict(eviction.localStart(), eviction.bytesBefore());
             totals.add(partition);
-            changedPartitions.add(partition.id());
+            noteChange(partition.id());
         }
     }
 

@@ -2,6 +2,7 @@ package quire.spi;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -70,6 +71,9 @@ public interface JournalStateMachine {
     default boolean isBackedUp() {
         return true;
     }
+
+    /** Called once, at the start. A machine whose rows are backed up names each piece whose row changes, so that a backup under way exports it again. */
+    default void reportChangedPieces(LongConsumer onChange) {}
 
     /**
      * For a backup: entries of its own kinds that give an empty journal the part of its state that belongs to no piece. They follow the

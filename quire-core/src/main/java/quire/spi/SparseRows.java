@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -24,6 +25,7 @@ public final class SparseRows<R> {
     private final Function<ByteReader, R> reader;
     private final Long2ObjectOpenHashMap<R> rows = new Long2ObjectOpenHashMap<>();
     private LongSet changed = new LongOpenHashSet();
+    private LongConsumer watcher = _ -> {};
 
     public SparseRows(BiConsumer<R, ByteWriter> writer, Function<ByteReader, R> reader) {
         this.writer = writer;
@@ -36,17 +38,23 @@ public final class SparseRows<R> {
 
     public void put(long key, R row) {
         rows.put(key, row);
-        changed.add(key);
+        noteChange(key);
     }
 
     /** For a row that has been changed in place. */
     public void noteChange(long key) {
         changed.add(key);
+        watcher.accept(key);
+    }
+
+    /** It is given the key of each row that changes from now on. */
+    public void watch(LongConsumer onChange) {
+        watcher = onChange;
     }
 
     public void remove(long key) {
         if (rows.remove(key) != null) {
-            changed.add(key);
+            noteChange(key);
         }
     }
 

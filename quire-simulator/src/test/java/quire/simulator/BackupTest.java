@@ -222,6 +222,76 @@ class BackupTest {
     }
 
     @Test
+    void aCompactedPartitionIsRestoredFromAJournalThatIsYoungerThanTheCatalogsBackup() {
+        var settings = new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 600_000);
+        SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(settings).start();
+        SimulatedPartition prices = old.createTopic(
+                        "shop.prices", 1, Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"))
+                .getFirst();
+        Stream.of("tea=1", "tea=2", "jam=3")
+                .forEach(text -> prices.produce(text).awaitAcknowledged());
+        old.runFor(ofSeconds(3));
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        int young = old.topology().journals().size();
+        old.addNode();
+        old.healAndSettle();
+        old.createTopic("shop.orders", 8, Map.of());
+        old.runUntil(() -> old.topology().journals().size() > young, LIMIT);
+
+        prices.moveTo(young);
+        old.administer(new AdminCommand.ConfigureTopic(
+                prices.topic().number(),
+                Map.of("min.compaction.lag.ms", "0", "max.compaction.lag.ms", "10"),
+                List.of()));
+        old.runUntil(() -> prices.history.cleaning.cleanedEnd() > 0, LIMIT);
+        old.runFor(ofSeconds(25));
+
+        assertThat(readAll(restore(old, Long.MAX_VALUE, 1), "shop.prices").values())
+                .contains("tea=2", "jam=3");
+    }
+
+    @Test
+    void aCompactedPartitionThatStartsWithinABatchIsNotCopiedAgainAndAgain() {
+        SimulatedCluster cluster = start(1, 3);
+        SimulatedPartition prices = cluster.createTopic(
+                        "shop.prices",
+                        1,
+                        Map.of("cleanup.policy", "compact,delete", "min.compaction.lag.ms", "3600000"))
+                .getFirst();
+        prices.produce(new Attempt.Content("tea=1", 3, -1, -1)).awaitAcknowledged();
+        assertThat(await(cluster, prices.trimVia(prices.leader(), 1))).isEqualTo(Outcome.OK);
+        cluster.runFor(ofSeconds(60));
+        List<String> copies = cluster.bucketWatch().objectsHolding("tea=1");
+
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.bucketWatch().objectsHolding("tea=1"))
+                .isEqualTo(copies)
+                .hasSize(1);
+    }
+
+    @Test
+    void aReadThatReachesASealedPieceAfterItWasFreedFailsInsteadOfComingBackEmpty() {
+        SimulatedCluster cluster = start(1, 3);
+        SimulatedPartition prices = cluster.createTopic(
+                        "shop.prices",
+                        1,
+                        Map.of("cleanup.policy", "compact,delete", "min.compaction.lag.ms", "3600000"))
+                .getFirst();
+        prices.fill(3);
+        SimulatedNode leader = prices.leader();
+        var route = prices.route();
+        var led = requireNonNull(prices.ledBy(leader));
+        prices.moveTo(cluster.createPartition("shop.orders").journal());
+        await(cluster, prices.trimVia(prices.leader(), 2));
+        cluster.runUntil(
+                () -> cluster.bucketWatch().stateAt(leader, route.journal()).startOffset(route.pieceId()) == 2, LIMIT);
+
+        assertThatThrownBy(() -> await(cluster, led.read(prices.topic(), route, 0, 1 << 20)))
+                .hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
     void aRebuiltMapLeavesOutTheMessagesThatCameAfterTheRestoredBackup() throws IOException {
         SimulatedCluster old = SimulatedCluster.withNodes(3)
                 .bucket(new BucketSettings(60_000, 300, 16 << 10, 2 << 10, 1 << 20, 60_000))

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +14,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.backup.PieceListing;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.Timetable;
+import quire.model.codec.ByteWriter;
+import quire.model.entry.SavedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.RestoreStep;
 import quire.model.metadata.Topic;
+import quire.partition.JournalState;
 import quire.spi.BucketSettings;
 
 /**
@@ -28,6 +33,9 @@ import quire.spi.BucketSettings;
  * In the end a new cluster is restored from that, and must have all that it says it has.
  */
 final class BackupWorkload implements Workload {
+    private static final int LISTINGS = 4;
+    private static final int STEPS_OF_A_LISTING = 5;
+
     /** One partition at that moment. */
     private record Held(SimulatedPartition partition, List<KeyedRecord> written, Set<KeyedRecord> survivors) {}
 
@@ -56,7 +64,42 @@ final class BackupWorkload implements Workload {
                 && settings.backupMillis() > 0
                 && remains == null) {
             world.after(random.between(3 * World.SECOND, 20 * World.SECOND), this::keepTheBucket);
+            for (int i = 0; i < LISTINGS; i++) {
+                world.after(random.between(World.SECOND, 20 * World.SECOND), this::listSlowly);
+            }
         }
+    }
+
+    /** A backup's own listing is over too soon to meet many entries. */
+    private void listSlowly() {
+        for (JournalRow row : cluster.topology().journals()) {
+            if (row.leader() != JournalRow.NOBODY
+                    && cluster.node(row.leader()).process() instanceof NodeProcess process
+                    && process.store.journals().contains(row.id())) {
+                JournalState state = process.store.replica(row.id()).state();
+                listOn(state, new PieceListing(state, new Catalog(), _ -> 0), STEPS_OF_A_LISTING);
+            }
+        }
+    }
+
+    private void listOn(JournalState state, PieceListing gradual, int stepsLeft) {
+        if (stepsLeft > 0) {
+            gradual.step(1, 0);
+            world.after(100 * World.MILLI, () -> listOn(state, gradual, stepsLeft - 1));
+        } else if (!finish(gradual).equals(finish(new PieceListing(state, new Catalog(), _ -> 0)))) {
+            throw world.violation("a gradual listing has missed a change before position %d", state.position());
+        }
+    }
+
+    private static Map<ByteBuffer, Tiers.TieredEnd> finish(PieceListing listing) {
+        listing.step(Integer.MAX_VALUE, 0);
+        listing.close();
+        return listing.pieces().stream()
+                .collect(Collectors.toMap(
+                        piece -> ByteBuffer.wrap(new ByteWriter()
+                                .struct(piece.whole(), SavedPiece::write)
+                                .toArray()),
+                        PieceListing.Listed::tiered));
     }
 
     @Override

@@ -2,6 +2,7 @@ package quire.feature.compaction;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
@@ -61,6 +62,11 @@ public final class Cleanings implements JournalStateMachine {
                 rows.put(arrival.pieceId(), Cleaning.read(in).withClockAhead(entry.timeMillis()));
             }
         }
+    }
+
+    @Override
+    public void reportChangedPieces(LongConsumer onChange) {
+        rows.watch(onChange);
     }
 
     @Override

@@ -47,7 +47,9 @@ public final class SimulatedBucket implements Bucket {
     private Consumer<String> beforeDeleting = _ -> {};
     private Runnable onFault = () -> {};
     private Predicate<String> refused = _ -> false;
-    private long gets;
+    private Predicate<String> undeletable = _ -> false;
+private Predicate<String> denied = _ -> false;
+private long gets;
     private long puts;
 
     public SimulatedBucket(RandomGenerator random, Executor carrier) {
@@ -64,7 +66,13 @@ public final class SimulatedBucket implements Bucket {
         refused = keys;
     }
 
-    public void heal() {
+    /** These keys are never deleted, though the others of a request are. */
+public void protect(Predicate<String> keys) { undeletable = keys; }
+
+/** GETs of these keys are denied from now on. */
+public void deny(Predicate<String> keys) { denied = keys; }
+
+public void heal() {
         faults.clear();
     }
 
@@ -129,7 +137,8 @@ public final class SimulatedBucket implements Bucket {
     public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
         gets++;
         return call(() -> {
-            byte[] object = objects.get(key);
+            if (denied.test(key)) { throw new BucketException(Reason.DENIED, key + " is denied"); }
+byte[] object = objects.get(key);
             if (object == null) {
                 throw new BucketException(Reason.NO_SUCH_OBJECT, key + " doesn't exist");
             }
@@ -163,7 +172,8 @@ public final class SimulatedBucket implements Bucket {
         keys.forEach(beforeChanging);
         return call(() -> {
             keys.forEach(beforeDeleting);
-            keys.forEach(objects::remove);
+            keys.stream().filter(undeletable.negate()).forEach(objects::remove);
+if (keys.stream().anyMatch(undeletable)) { throw new BucketException(Reason.DENIED, "protected", keys.stream().filter(undeletable).toList()); }
             return null;
         });
     }

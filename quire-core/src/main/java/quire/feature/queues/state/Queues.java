@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -217,6 +218,11 @@ public final class Queues implements JournalStateMachine {
                 }
             }
         }
+    }
+
+    @Override
+    public void reportChangedPieces(LongConsumer onChange) {
+        byPiece.watch(onChange);
     }
 
     @Override

@@ -117,11 +117,9 @@ public final class BackupFolder {
                 .toList();
     }
 
-    /** As many as one request takes. */
+    /** Of this cluster's own, as many as one request takes. */
     CompletableFuture<Void> delete(List<BackupName> names) {
-        return names.isEmpty()
-                ? completedFuture(null)
-                : bucket.delete(names.reversed().stream()
+        return service.deleteWhatCanBe(names.reversed().stream()
                         .limit(Bucket.MAX_KEYS)
                         .map(name -> folder + name.text())
                         .toList());

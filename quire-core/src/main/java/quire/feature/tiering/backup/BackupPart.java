@@ -1,5 +1,9 @@
 package quire.feature.tiering.backup;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import quire.feature.tiering.read.TierVerifier;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +103,22 @@ public final class BackupPart implements JournalPart {
                 || (copy.journal() == journal.id() && row.journal() == journal.id())
                 || row.startOffset() <= open.firstRetainedOffset()
                 || (ofJournal != null && ofJournal.hasSavedWithout(open, row));
+    }
+
+    /** Whether no cleaning of the partition should begin, since its backup would then never be finished. */
+    public boolean holdsCleaningOf(long partitionId) {
+        return ofJournal != null && ofJournal.holdsCleaningOf(partitionId);
+    }
+
+    /** Reads back the first of the latest backup's copies from the cursor on. Whatever is lost is saved again. */
+    public CompletableFuture<TierVerifier.Stretch> verify(TierVerifier.Cursor from, boolean isQuick) {
+        var end = new TierVerifier.Stretch(0, 0, List.of(), null);
+        if (!(ofJournal instanceof JournalBackups backups)) {
+            return completedFuture(end);
+        }
+        return new CopyVerifier(node, backups).first(from, isQuick).orElseGet(() -> backups.findLosses()
+                .thenCompose(_ -> ofCatalog == null ? completedFuture(null) : ofCatalog.findLoss())
+                .thenApply(_ -> end));
     }
 
     long oldestKeptPosition() {

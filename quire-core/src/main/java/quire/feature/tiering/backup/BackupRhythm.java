@@ -56,8 +56,8 @@ final class BackupRhythm {
         isHurried = false;
     }
 
-    void onSaved(BackupName name) {
-        unsavedSinceMillis = Long.MAX_VALUE;
+    void onSaved(BackupName name, boolean hasEveryChange) {
+unsavedSinceMillis = hasEveryChange ? Long.MAX_VALUE : unsavedSinceMillis;
         nextSaveMillis = name.steadyMillis() + times.everyMillis();
         trouble = "";
     }

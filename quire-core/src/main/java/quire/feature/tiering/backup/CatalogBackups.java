@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -21,6 +23,7 @@ final class CatalogBackups {
     private final BackupRhythm rhythm;
     private long savedVersion = -1;
     private long pruneAtMillis;
+private @Nullable BackupName latest;
     private boolean mayHaveOld = true;
 
     CatalogBackups(NodeContext node, LongSupplier clock) {
@@ -43,16 +46,21 @@ final class CatalogBackups {
         if (!rhythm.isReady() || !bucket.mayWrite()) {
             return;
         }
-        if (mayHaveOld && clock.getAsLong() >= pruneAtMillis) {
+        if (clock.getAsLong() >= pruneAtMillis) {
             pruneAtMillis = clock.getAsLong() + times.pruneMillis();
-            rhythm.run(() -> whenCurrent(this::prune));
+            rhythm.run(() -> findLoss().thenCompose(_ -> mayHaveOld ? whenCurrent(this::prune) : completedFuture(null)));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
             rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
         }
     }
 
-    private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> step) {
+    /** Has the backup made again if the bucket has lost it. */
+CompletableFuture<Void> findLoss() {
+return folder.readAny(Stream.ofNullable(latest).toList(), _ -> true).thenAcceptAsync(found -> savedVersion = found.isPresent() ? savedVersion : -1, node.engine());
+}
+
+private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> step) {
         return node.barrier()
                 .sync()
                 .thenCompose(isCurrent ->
@@ -67,11 +75,9 @@ final class CatalogBackups {
         SavedCatalog saved = SavedCatalog.of(
                 cluster, bucket.catalogSecret().length > 0, Math.max(0, name.wallMillis() - askedAtMillis));
         return folder.write(name, saved::write)
-                .thenRunAsync(
-                        () -> {
-                            savedVersion = name.position();
+                .thenAcceptAsync(written -> { latest = written; savedVersion = name.position();
                             mayHaveOld = true;
-                            rhythm.onSaved(name);
+                            rhythm.onSaved(name, true);
                         },
                         node.engine());
     }

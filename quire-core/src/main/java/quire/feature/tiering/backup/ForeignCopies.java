@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -35,9 +36,9 @@ final class ForeignCopies {
         this.onSaved = onSaved;
     }
 
-    /** Returns the pieces that must wait, and asks about them. */
-    List<Partition> waiting(Manifest.Legacy previous) {
-        List<Partition> unsaved = journal.replica().state().partitions().stream()
+    /** Returns those of the pieces that must wait, and asks about them. */
+    List<Partition> waiting(Collection<Partition> cleaned, Manifest.Legacy previous) {
+        List<Partition> unsaved = cleaned.stream()
                 .filter(piece -> holderOfCopies(piece) != journal.id() && previous.of(piece) == null)
                 .toList();
         cleared.retainAll(unsaved.stream().map(PieceKey::of).collect(Collectors.toSet()));

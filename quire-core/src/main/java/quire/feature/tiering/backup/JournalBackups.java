@@ -1,19 +1,27 @@
 package quire.feature.tiering.backup;
 
+import java.util.HashSet;
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
@@ -27,11 +35,13 @@ import quire.spi.NodeContext;
 import quire.spi.PieceView;
 
 /**
- * Makes and deletes one journal's backups while this node leads it. It appends nothing to the journal, so an idle cluster costs no request.
+ * Makes one journal's backups while this node leads it. It appends nothing to the journal, so an idle cluster writes nothing.
  * An idle journal in a busy cluster is saved again, since only that shows a restore that it lacks nothing.
- * A listing that leaves backups out only makes it keep more.
  */
 final class JournalBackups {
+    /** A step of a listing takes 1,024 pieces with the usual blocks, and so about a millisecond. */
+    private static final int BLOCK_BYTES_PER_PIECE = 1024;
+
     private final NodeContext node;
     private final JournalContext journal;
     private final BucketService bucket;
@@ -40,14 +50,18 @@ final class JournalBackups {
     private final BackupRhythm rhythm;
     private final ForeignCopies foreignCopies;
     private final RemovalLog removals;
+private final BackupPruner pruner;
+private final LateCopies lateCopies = new LateCopies();
     private final int epoch;
     private final long epochId;
     private final AtomicLong sequence;
-    private final SortedSet<BackupName> known = new TreeSet<>(BackupName.NEWEST_FIRST);
-    private boolean hasListed;
     private WallTimes wallTimes;
+    private boolean hasListed;
 
-    /** With any copies that a failed try has made since. */
+/** Found since the latest backup began. */
+private final Set<ObjectName> lostCopies = new HashSet<>();
+
+    
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
 
     private long previousPosition;
@@ -56,10 +70,10 @@ final class JournalBackups {
     private long savedVersion;
     private long tidyAtMillis = Long.MAX_VALUE;
     private long pruneAtMillis = Long.MIN_VALUE;
-    private @Nullable BackupName oldestKept;
+    private @Nullable BackupName latest;
 
     JournalBackups(NodeContext node, JournalContext journal, AtomicLong sequence, RemovalLog removals) {
-        this.removals = removals;
+this.removals = removals;
         this.node = node;
         this.journal = journal;
         this.sequence = sequence;
@@ -70,13 +84,13 @@ final class JournalBackups {
         this.rhythm = new BackupRhythm(times, journal::nowMillis, node.engine());
         this.epoch = journal.replica().state().epoch();
         this.epochId = journal.replica().state().epochId(epoch);
-        this.wallTimes = WallTimes.NONE.with(journal.nowMillis(), bucket.earliestWallMillis());
+        this.pruner = new BackupPruner(node, journal, folder);
+this.wallTimes = WallTimes.NONE.with(journal.nowMillis(), bucket.earliestWallMillis());
         this.foreignCopies = new ForeignCopies(node, journal, times, rhythm::hurry);
     }
 
     private BackupName nameOfNow() {
-        return new BackupName(
-                epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
+        return new BackupName(epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
     }
 
     boolean isSavedOrGone(long copyId) {
@@ -95,11 +109,10 @@ final class JournalBackups {
         return rhythm;
     }
 
-    /** No kept backup needs an object that was retired before this position. */
-    long oldestKeptPosition() {
-        // An accepted loss uses positions again.
-        return oldestKept == null || oldestKept.epoch() < journal.row().lossEpoch() ? 0 : oldestKept.position();
-    }
+    long oldestKeptPosition() { return pruner.oldestKeptPosition(); }
+
+/** A bucket that fails holds up no cleaning. */
+boolean holdsCleaningOf(long partitionId) { return lateCopies.holdsCleaningOf(partitionId) && bucket.mayWrite() && bucket.trouble().isEmpty(); }
 
     void tick(ControlLog log) {
         long now = journal.nowMillis();
@@ -115,39 +128,60 @@ final class JournalBackups {
             rhythm.run(this::findEarlier);
         } else if (now >= pruneAtMillis) {
             pruneAtMillis = now + times.pruneMillis();
-            List<BackupName> old = BackupFolder.madeBy(known, now - times.keptMillis());
-            if (!old.isEmpty() && !old.getFirst().equals(oldestKept) && savedPosition >= 0) {
-                rhythm.run(() -> prune(old, log));
-            }
-        } else if (isDue) {
-            rhythm.run(() -> node.service(BackupService.class).slots.run(() -> save(log)));
+            if (savedPosition >= 0) {
+rhythm.run(() -> findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.namesInUse()), node.engine()));
+}
+} else if (isDue) {
+            rhythm.run(() -> node.service(BackupService.class).slots.run(() -> findLostCopies().thenCompose(_ -> save(log))));
         }
     }
 
     private CompletableFuture<Void> findEarlier() {
-        return folder.list()
-                .thenCompose(names -> folder.readAny(names.stream().limit(1).toList(), Manifest::read)
-                        .thenAcceptAsync(
-                                latest -> {
-                                    known.addAll(names);
-                                    hasListed = true;
-                                    latest.ifPresent(found -> wallTimes = wallTimes.withBackups(
-                                            names,
-                                            found.name(),
-                                            found.contents().doubtMillis()));
-                                    // After an accepted loss, its copies may hold other batches than the journal now
-                                    // has at their offsets.
-                                    long lossEpoch = Math.max(
-                                            journal.row().lossEpoch(),
-                                            node.cluster().lineage().era().number());
-                                    latest.filter(found -> found.name().epoch() >= lossEpoch)
-                                            .ifPresent(found -> remember(found.name(), found.contents()));
-                                },
-                                node.engine()));
+        record Earlier(Manifest.Legacy legacy, long doubtMillis) {}
+        return folder.list().thenCompose(names -> folder.readAny(names.stream().limit(1).toList(), in -> {
+                    Manifest manifest = Manifest.read(in);
+                    return new Earlier(manifest.legacy(), manifest.doubtMillis());
+                })
+                .thenAcceptAsync(read -> {
+                    names.forEach(pruner::add);
+                    hasListed = true;
+                    read.ifPresent(found -> wallTimes = wallTimes.withBackups(names, found.name(), found.contents().doubtMillis));
+                    // After an accepted loss, its copies may hold other batches than the journal now has at their offsets.
+                    long lossEpoch = Math.max(journal.row().lossEpoch(), node.cluster().lineage().era().number());
+                    read.filter(found -> found.name().epoch() >= lossEpoch).ifPresent(found -> remember(found.name(), found.contents().legacy));
+                }, node.engine()));
     }
 
-    private void remember(BackupName name, Manifest manifest) {
-        previous = manifest.legacy();
+    /** Has the backup made again if the bucket has lost its manifest or any of its copies. */
+    CompletableFuture<Void> findLosses() {
+        List<BackupName> own = Stream.ofNullable(latest).toList();
+        return folder.readAny(own, _ -> true).thenComposeAsync(found -> {
+            if (found.isEmpty()) {
+                rhythm.hurry();
+            }
+            return findLostCopies();
+        }, node.engine());
+    }
+
+    private CompletableFuture<Void> findLostCopies() {
+        Set<ObjectName> unseen = previous.namesInUse();
+        return unseen.isEmpty() ? completedFuture(null)
+                : SavedObjects.removePresent(unseen, _ -> bucket.bucket()).thenRunAsync(() -> copyAgain(unseen), node.engine());
+    }
+
+    List<CopyObject> savedCopies() {
+        return previous.saved();
+    }
+
+    void copyAgain(Set<ObjectName> lost) {
+        if (lostCopies.addAll(lost)) {
+            LOG.warn("The bucket has lost or damaged {} of journal {}'s backups' copies, such as {}. They are made again.", lost.size(), journal.id(), lost.iterator().next());
+            rhythm.hurry();
+        }
+    }
+
+    private void remember(BackupName name, Manifest.Legacy legacy) {
+        previous = legacy;
         previousPosition = name.position();
     }
 
@@ -164,7 +198,8 @@ final class JournalBackups {
         return isLeading(log)
                 ? log.confirm()
                         .thenComposeAsync(
-                                leads -> leads && isLeading(log) ? save(ledAtMillis) : completedFuture(null),
+                                leads ->
+                                        leads && isLeading(log) ? listAndSave(log, ledAtMillis) : completedFuture(null),
                                 node.engine())
                 : completedFuture(null);
     }
@@ -173,56 +208,81 @@ final class JournalBackups {
         return log.isOpen() && journal.replica().state().epoch() == epoch;
     }
 
-    private CompletableFuture<Void> save(long ledAtMillis) {
-        BackupName name = nameOfNow();
+    
+
+    private CompletableFuture<Void> listAndSave(ControlLog log, long ledAtMillis) {
         long version = node.cluster().version();
-        rhythm.onBegun();
-        long earliestMillis = bucket.earliestWallMillis();
-        boolean mayTellMore = node.cluster().versions().allows(2);
-        List<Partition> leftOut = foreignCopies.waiting(previous);
-        long lackedSinceMillis = leftOut.stream()
-                .mapToLong(Partition::bornMillis)
-                .reduce(node.service(UploadService.class).untieredSinceMillis(journal.id()), Math::min);
-        long completeMillis = lackedSinceMillis == Long.MAX_VALUE
-                ? ledAtMillis
-                : Math.min(
-                        ledAtMillis,
-                        Math.max(
-                                stillCompleteMillis(),
-                                wallTimes
-                                        .with(name.steadyMillis(), earliestMillis)
-                                        .at(lackedSinceMillis)));
-        var draft = new ManifestDraft(
-                journal,
+        UploadService uploads = node.service(UploadService.class);
+        var listing = new PieceListing(
+                journal.replica().state(),
                 node.cluster().catalog(),
-                bucket.settings(),
-                completeMillis,
-                leftOut.stream().map(Partition::id).collect(Collectors.toSet()),
-                previous,
-                mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0,
-                mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
-        List<CopyObject> made = new ArrayList<>();
-        return new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), draft.missing(), made)
-                .run()
-                .thenCompose(_ -> folder.write(name, draft.completedBy(made, sequence.get())::write))
-                .whenCompleteAsync(
-                        (written, _) -> {
-                            Manifest manifest = draft.completedBy(made, sequence.get());
-                            if (written == null) {
-                                tidyAtMillis = name.steadyMillis();
-                                previous = new Manifest.Legacy(
-                                        previous.completeMillis(), previous.whole(), manifest.copies());
-                                return;
-                            }
-                            remember(name, manifest);
-                            savedVersion = version;
-                            known.add(written);
-                            savedPosition = name.position();
-                            tidyAtMillis = draft.tidyAtMillis();
-                            rhythm.onSaved(name);
-                        },
-                        node.engine())
+                id -> uploads.untieredSinceMillis(journal.id(), id));
+        return listOn(listing, log, () -> save(listing, version, ledAtMillis));
+    }
+
+    /** @param next is called in the same turn as the last step */
+    private CompletableFuture<Void> listOn(
+            PieceListing listing, ControlLog log, Supplier<CompletableFuture<Void>> next) {
+        int piecesPerStep = Math.ceilDiv(bucket.settings().blockBytes(), BLOCK_BYTES_PER_PIECE);
+        if (isLeading(log) && !listing.step(piecesPerStep, journal.nowMillis())) {
+            // By way of another thread, so that the engine gets to its sockets in between.
+            return CompletableFuture.runAsync(() -> {}, bucket.worker())
+                    .thenComposeAsync(_ -> listOn(listing, log, next), node.engine());
+        }
+        listing.close();
+        return isLeading(log) ? next.get() : completedFuture(null);
+    }
+
+    private CompletableFuture<Void> save(PieceListing listing, long version, long ledAtMillis) {
+        BackupName name = nameOfNow();
+        rhythm.onBegun();
+        previous = previous.without(lostCopies);
+lostCopies.clear();
+Manifest.Legacy before = previous;
+long earliestMillis = bucket.earliestWallMillis();
+boolean mayTellMore = node.cluster().versions().allows(2);
+var snapshot = ManifestDraft.Snapshot.of(journal, listing, foreignCopies.waiting(listing.cleanedPieces(), before),
+mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0, mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
+WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
+        long stillCompleteMillis = stillCompleteMillis();
+        LongUnaryOperator completeMillis = lackedSinceMillis -> lackedSinceMillis == Long.MAX_VALUE
+                ? ledAtMillis
+                : Math.min(ledAtMillis, Math.max(stillCompleteMillis, readings.at(lackedSinceMillis)));
+        return CompletableFuture.supplyAsync(
+                        () -> new ManifestDraft(snapshot, bucket.settings(), completeMillis, before), bucket.worker())
+                .thenComposeAsync(draft -> write(name, version, draft), bucket.worker());
+    }
+
+    /** For the bucket's worker. */
+    private CompletableFuture<Void> write(BackupName name, long version, ManifestDraft draft) {
+        List<ManifestDraft.Uncopied> missing = draft.missing();
+        var copier = new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), missing);
+        long endNanos = node.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(times.copyingMillis());
+        return copier.run(() -> node.elapsedNanos() - endNanos < 0)
+                .thenComposeAsync(_ -> {
+                    Manifest manifest = draft.completedBy(copier.made, sequence.get(), copier.late());
+                    return folder.write(name, manifest::write).thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy()));
+                }, bucket.worker())
+                .whenCompleteAsync((written, _) -> {
+                    if (lateCopies.update(missing, copier) || copier.hasMore()) {
+                        rhythm.hurry();
+                    }
+                    if (written != null) {
+                        onSaved(written.name(), written.contents(), version);
+                    }
+                    previous = previous.withCopies(draft.copiesWith(copier.made));
+                    tidyAtMillis = written != null && lateCopies.isEmpty() ? draft.tidyAtMillis() : name.steadyMillis();
+                }, node.engine())
                 .thenAccept(_ -> {});
+    }
+
+    private void onSaved(BackupName name, Manifest.Legacy legacy, long version) {
+        remember(name, legacy);
+        latest = name;
+        savedVersion = version;
+        savedPosition = name.position();
+        pruner.add(name);
+        rhythm.onSaved(name, lateCopies.isEmpty());
     }
 
     private ObjectName newName() {
@@ -234,48 +294,5 @@ final class JournalBackups {
                 sequence.getAndIncrement());
     }
 
-    /** A deposed leader, or one that hasn't heard of an accepted loss, must delete nothing. */
-    private CompletableFuture<Void> prune(List<BackupName> old, ControlLog log) {
-        return node.barrier()
-                .sync()
-                .thenCombine(log.confirm(), Boolean::logicalAnd)
-                .thenComposeAsync(
-                        isCurrent -> {
-                            if (!isCurrent || node.cluster().acceptedLosses().holdsDeletions()) {
-                                return completedFuture(null);
-                            }
-                            List<CopyObject> inUse = previous.copies();
-                            List<BackupName> needless =
-                                    old.subList(Math.max(1, old.size() - Bucket.MAX_KEYS), old.size());
-                            return folder.read(old.getFirst(), Manifest::read)
-                                    .thenCompose(oldest -> folder.delete(needless)
-                                            .thenCompose(_ -> deleteCopies(old.getFirst(), oldest, inUse)))
-                                    .thenRunAsync(
-                                            () -> {
-                                                needless.forEach(known::remove);
-                                                oldestKept = old.getFirst();
-                                            },
-                                            node.engine());
-                        },
-                        node.engine());
-    }
-
-    /** Each backup uses only its predecessor's copies and new ones, so one that the oldest had dropped is in none that is kept. */
-    private CompletableFuture<Void> deleteCopies(BackupName name, Manifest oldest, List<CopyObject> inUse) {
-        Set<ObjectName> needed = Stream.concat(oldest.copies().stream(), inUse.stream())
-                .map(CopyObject::name)
-                .collect(Collectors.toSet());
-        String copies = ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
-        return BackupFolder.listAll(bucket.bucket(), copies).thenCompose(listed -> {
-            List<String> keys = listed.stream()
-                    .flatMap(each -> ObjectName.parse(each.key()).stream())
-                    .filter(copy -> copy.epoch() < name.epoch()
-                            || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
-                    .filter(copy -> !needed.contains(copy))
-                    .limit(Bucket.MAX_KEYS)
-                    .map(ObjectName::key)
-                    .toList();
-            return keys.isEmpty() ? completedFuture(null) : bucket.bucket().delete(keys);
-        });
-    }
+    
 }

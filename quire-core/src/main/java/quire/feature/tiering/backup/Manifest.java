@@ -1,5 +1,10 @@
 package quire.feature.tiering.backup;
 
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,8 +43,17 @@ record Manifest(
         List<Section> entries,
         @Since(2) long doubtMillis,
         @Since(2) Removals removals) {
-    /** @param extents all that it has, whether or not they are still wanted */
-    record CopyObject(long madeMillis, List<Extent> extents) {
+    /** @param extents all that it has, whether or not they are still wanted, unless it {@link #isExcerpt} */
+record CopyObject(long madeMillis, List<Extent> extents) {
+/** Empty if none of its extents is wanted. */
+Optional<CopyObject> excerpt(Predicate<PieceKey> isWanted) {
+List<Extent> wanted = extents.stream().filter(extent -> isWanted.test(extent.piece())).toList();
+return wanted.isEmpty() ? Optional.empty() : Optional.of(wanted.size() == extents.size() ? this : new CopyObject(0, wanted));
+}
+
+/** What else it holds is unknown, so it is copied afresh. */
+boolean isExcerpt() { return madeMillis == 0; }
+
         ObjectName name() {
             return extents.getFirst().place().object();
         }
@@ -61,13 +75,33 @@ record Manifest(
      * What a leader needs of its journal's latest backup.
      *
      * @param whole by id, the pieces that were saved to their ends, or that list cleaned copies
+     * @param saved the copies as that backup lists them
+     * @param copies those that the next may use, with any that have been made since
      */
-    record Legacy(long completeMillis, Map<Long, SavedPiece> whole, List<CopyObject> copies) {
-        static final Legacy NONE = new Legacy(0, Map.of(), List.of());
+    record Legacy(long completeMillis, Map<Long, SavedPiece> whole, List<CopyObject> saved, List<CopyObject> copies) {
+        static final Legacy NONE = new Legacy(0, Map.of(), List.of(), List.of());
+
+        Legacy withCopies(List<CopyObject> usable) {
+            return new Legacy(completeMillis, whole, saved, usable);
+        }
+
+        Legacy without(Set<ObjectName> lost) {
+            Predicate<CopyObject> isLeft = copy -> !lost.contains(copy.name());
+            return new Legacy(completeMillis, whole, saved.stream().filter(isLeft).toList(), copies.stream().filter(isLeft).toList());
+        }
+
+        Set<ObjectName> namesInUse() {
+            return Stream.concat(saved.stream(), copies.stream()).map(CopyObject::name).collect(Collectors.toCollection(LinkedHashSet::new));
+        }
 
         @Nullable
         SavedPiece of(PieceView piece) {
-            return whole.get(piece.id()) instanceof SavedPiece saved && saved.bornMillis() == piece.bornMillis()
+            return of(PieceKey.of(piece));
+        }
+
+        @Nullable
+        SavedPiece of(PieceKey piece) {
+            return whole.get(piece.pieceId()) instanceof SavedPiece saved && saved.bornMillis() == piece.bornMillis()
                     ? saved
                     : null;
         }
@@ -83,14 +117,18 @@ record Manifest(
                         || copiedEnds.getOrDefault(new PieceKey(saved.id(), saved.bornMillis()), -1L)
                                 == saved.extent().endOffset())
                 .collect(Collectors.toMap(SavedPiece::id, saved -> saved, (first, _) -> first));
-        return new Legacy(completeMillis, whole, copies);
+        return new Legacy(completeMillis, whole, copies, copies);
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {
         return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries, doubtMillis, removals);
     }
 
-    static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
+    Manifest withPieces(List<SavedPiece> saved, long completeBeforeMillis) {
+return new Manifest(completeBeforeMillis, nextSequence, tiers, recent, saved, copies, entries, doubtMillis, removals);
+}
+
+static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
         Map<PieceKey, SavedPiece> byKey = new TreeMap<>();
         pieces.forEach(piece -> byKey.put(new PieceKey(piece.id(), piece.bornMillis()), piece));
         return byKey;

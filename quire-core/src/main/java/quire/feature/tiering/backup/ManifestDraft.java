@@ -1,30 +1,33 @@
 package quire.feature.tiering.backup;
 
+import quire.feature.usage.CarryOver;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quire.feature.tiering.backup.Manifest.CopyObject;
+import quire.feature.tiering.backup.PieceListing.Listed;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
+import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.SealedPiece;
 import quire.model.entry.Section;
-import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.spi.BucketSettings;
 import quire.spi.JournalContext;
-import quire.spi.PieceView;
 
 /**
  * A journal's pieces at one position, and what must be copied before that is a backup.
@@ -34,8 +37,7 @@ import quire.spi.PieceView;
  * while it lists a cleaned copy that its own journal has yet to save: see {@link ForeignCopies}.
  */
 final class ManifestDraft {
-    private final JournalState state;
-    private final Catalog catalog;
+    private final PieceListing listing;
     private final int journal;
     private final long nowMillis;
     private final BackupTimes times;
@@ -48,98 +50,101 @@ final class ManifestDraft {
     private final List<CopyObject> kept = new ArrayList<>();
     private final Manifest manifest;
     private final Map<Long, Removals.Removal> removals = new TreeMap<>();
-    private long tidyAtMillis = Long.MAX_VALUE;
+private long tidyAtMillis = Long.MAX_VALUE;
 
     record Missing(PieceKey piece, long from, long to) {}
 
-    /**
-     * For the engine thread.
-     *
-     * @param leftOut the ids of pieces
-     */
-    ManifestDraft(
-            JournalContext context,
-            Catalog catalog,
-            BucketSettings settings,
-            long completeMillis,
-            Set<Long> leftOut,
-            Manifest.Legacy previous,
-            long doubtMillis,
-            Removals logged) {
-        logged.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
-        this.previous = previous;
-        this.state = context.replica().state();
-        this.catalog = catalog;
-        this.journal = context.id();
-        this.nowMillis = context.nowMillis();
-        this.times = BackupTimes.of(settings);
-        List<Partition> held = state.partitions().stream()
-                .filter(piece -> !leftOut.contains(piece.id()))
-                .filter(piece -> !PieceIds.isAnnex(piece.id())
-                        || (PieceIds.isCopy(piece.id()) && piece.piece().sealed()))
-                .toList();
-        Map<Long, List<Section>> sections =
-                state.sectionsForBackup(held.stream().map(Partition::id).collect(Collectors.toSet()), nowMillis);
-        held.forEach(piece -> add(piece, sections.getOrDefault(piece.id(), List.of())));
+/** All that is missing of one partition, in the order of its pieces and offsets. */
+record Uncopied(long partitionId, long bytes, List<Missing> ranges) {}
 
-        previous.copies().forEach(object -> keepIfWorthIt(object, settings.objectBytes()));
-        Tiers tiers = state.machine(Tiers.TYPE);
-        this.manifest = new Manifest(
-                completeMillis,
-                0,
-                tiers.forBackup(),
-                tiers.map().recent(),
-                pieces,
-                kept,
-                state.entriesForBackup(),
-                doubtMillis,
-                logged.equals(Removals.UNKNOWN)
-                        ? logged
-                        : new Removals(logged.knownFromMillis(), List.copyOf(removals.values())));
+    /**
+     * A journal at one position, for another thread to read.
+     *
+     * @param leftOut the births of the pieces that must wait, by id
+     */
+    record Snapshot(
+            int journal,
+            long nowMillis,
+            PieceListing listing,
+            Map<Long, Long> leftOut,
+            TierEntry.Restored tiers,
+            List<List<Extent>> recent,
+            List<Section> entries, long doubtMillis, Removals removals) {
+        /** For the engine thread, right after the listing's last step. */
+        static Snapshot of(JournalContext journal, PieceListing listing, List<Partition> leftOut, long doubtMillis, Removals removals) {
+            JournalState state = journal.replica().state();
+            Tiers tiers = state.machine(Tiers.TYPE);
+            return new Snapshot(
+                    journal.id(),
+                    journal.nowMillis(),
+                    listing,
+                    leftOut.stream().collect(Collectors.toMap(Partition::id, Partition::bornMillis)),
+                    tiers.forBackup(),
+                    tiers.map().recent(),
+                    state.entriesForBackup(), doubtMillis, removals);
+        }
+
+        /** The journal time of the oldest batch that the backup will lack, or {@code Long.MAX_VALUE}. */
+        long lackedSinceMillis() {
+            return listing.pieces().stream()
+                    .mapToLong(Listed::untieredSinceMillis)
+                    .reduce(leftOut.values().stream().reduce(Long.MAX_VALUE, Math::min), Math::min);
+        }
     }
 
-    private void add(Partition piece, List<Section> sections) {
-        long number = Topic.numberOf(piece.id());
-        if (!(catalog.topicOfPartition(PieceIds.partitionOf(piece.id())) instanceof Topic topic)) {
+    /**
+     * It visits every piece, so it isn't for the engine thread.
+     *
+     * @param completeMillis gives the wall time before which a backup is complete, from {@link Snapshot#lackedSinceMillis}
+     */
+    ManifestDraft(
+            Snapshot snapshot, BucketSettings settings, LongUnaryOperator completeMillis, Manifest.Legacy previous) {
+        this.previous = previous;
+        this.listing = snapshot.listing;
+        this.journal = snapshot.journal;
+        this.nowMillis = snapshot.nowMillis;
+        this.times = BackupTimes.of(settings);
+snapshot.removals.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
+        listing.pieces().stream()
+                .filter(piece -> !snapshot.leftOut.containsKey(piece.whole().id()))
+                .forEach(this::add);
+        previous.copies().forEach(object -> keepIfWorthIt(object, settings.objectBytes()));
+        this.manifest = new Manifest(
+                completeMillis.applyAsLong(snapshot.lackedSinceMillis()),
+                0,
+                snapshot.tiers,
+                snapshot.recent,
+                pieces,
+                kept,
+                snapshot.entries, snapshot.doubtMillis, snapshot.removals.equals(Removals.UNKNOWN) ? Removals.UNKNOWN : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values())));
+    }
+
+    private void add(Listed listed) {
+        SavedPiece piece = listed.whole();
+long number = Topic.numberOf(piece.id());
+        if (!(listed.topic() instanceof Topic topic)) {
             // The metadata may have yet to tell of it.
             tidyAtMillis = nowMillis;
-            if (RemovalLog.isDeleted(number, catalog)) {
-                removals.put(number, new Removals.Removal(number, nowMillis, true, 0));
-            }
-            return;
+if (listing.isDeleted(number)) { removals.put(number, new Removals.Removal(number, nowMillis, true, 0)); }
+return;
         }
-        Tiers.TieredEnd tiered = state.machine(Tiers.TYPE).endOf(piece.id());
-        long bytesBeforeStart = piece.bytesEver() - piece.retainedBytes();
-        long end = Math.max(piece.startOffset(), tiered.offset());
-        long bytesEver = end == piece.startOffset() ? bytesBeforeStart : tiered.bytesBefore();
+        PieceKey key = listed.key();
+SavedPiece saved = listed.upToTieredEnd(journal);
+long end = saved.extent().endOffset();
         // Its topic has stopped being compacted, and its uploads have yet to catch up.
         boolean wouldShrink =
-                previous.of(piece) instanceof SavedPiece saved && saved.extent().endOffset() > end;
+                previous.of(key) instanceof SavedPiece before && before.extent().endOffset() > end;
         if (wouldShrink
                 || topic.name().equals(Topic.GROUPS)
                 || topic.cleanup().compacts()
                 || PieceIds.isCopy(piece.id())) {
-            untiered.put(PieceKey.of(piece), new OffsetRange(piece.id(), end, piece.nextOffset()));
-            end = piece.nextOffset();
-            bytesEver = piece.bytesEver();
-        }
-        long unsavedBytes = piece.bytesEver() - bytesEver;
-        removals.computeIfPresent(
-                number,
-                (_, last) -> new Removals.Removal(
-                        number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
-        var extent = new SealedPiece(
-                piece.piece().number(),
-                journal,
-                piece.startOffset(),
-                end,
-                bytesEver - bytesBeforeStart,
-                piece.oldestMillis(),
-                piece.maxTimestamp(),
-                piece.startEpoch(),
-                piece.lastEpoch());
-        pieces.add(new SavedPiece(piece.id(), piece.bornMillis(), piece.piece(), extent, bytesEver, sections));
-    }
+            saved = listed.upToEnd(journal);
+untiered.put(key, new OffsetRange(piece.id(), end, saved.extent().endOffset()));
+}
+        long unsavedBytes = piece.bytesEver() - saved.bytesEver();
+removals.computeIfPresent(number, (_, last) -> new Removals.Removal(number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
+pieces.add(saved);
+}
 
     /** One that is small or partly dead is copied afresh in time, which keeps the list short and erases what was deleted. */
     private void keepIfWorthIt(CopyObject object, int objectBytes) {
@@ -150,19 +155,15 @@ final class ManifestDraft {
             Span span = extent.span();
             OffsetRange wanted = untiered.get(extent.piece());
             liveBytes += wanted != null && span.endOffset() > wanted.from() ? span.sizeBytes() : 0;
+            Listed piece = listing.find(extent.piece());
             // By bytes, since a piece may start within a batch, which no fresh copy would cure.
-            hasDead |= wanted == null
-                    || !(extent.piece().in(state) instanceof PieceView piece)
-                    || span.bytesBefore() < piece.bytesBeforeStart();
+            hasDead |= wanted == null || piece == null || span.bytesBefore() < piece.bytesBeforeStart();
             // Its topic has stopped being compacted, and a piece's extents must never overlap.
-            overlapsTier |= extent.piece().in(state) != null
-                    && span.baseOffset()
-                            < state.machine(Tiers.TYPE)
-                                    .tieredOffset(extent.piece().pieceId());
+            overlapsTier |= piece != null && span.baseOffset() < piece.tiered().offset();
         }
         long dueMillis = object.madeMillis() + times.recopyMillis();
         boolean isDue = nowMillis >= dueMillis && (hasDead || liveBytes < objectBytes / 8);
-        if (!overlapsTier && liveBytes > 0 && !isDue) {
+        if (!overlapsTier && !object.isExcerpt() && liveBytes > 0 && !isDue) {
             kept.add(object);
             tidyAtMillis = hasDead ? Math.min(tidyAtMillis, dueMillis) : tidyAtMillis;
         }
@@ -173,26 +174,41 @@ final class ManifestDraft {
         return tidyAtMillis;
     }
 
-    /** In the order of the pieces and offsets. */
-    List<Missing> missing() {
+    /** The smallest first, so that a large table holds up no other. */
+List<Uncopied> missing() {
         Map<PieceKey, List<Extent>> copied = kept.stream()
                 .flatMap(object -> object.extents().stream())
                 .sorted(Extent.ORDER)
                 .collect(Collectors.groupingBy(Extent::piece));
-        List<Missing> missing = new ArrayList<>();
+        Map<Long, Uncopied> byPartition = new TreeMap<>();
         untiered.forEach((piece, wanted) -> {
+            Listed listed = Objects.requireNonNull(listing.find(piece));
+            List<Missing> ranges = new ArrayList<>();
+            long bytes = listed.whole().extent().retainedBytes() - listed.tiered().liveBytes();
             long from = wanted.from();
             for (Extent extent : copied.getOrDefault(piece, List.of())) {
-                missing.add(new Missing(piece, from, extent.span().baseOffset()));
+                ranges.add(new Missing(piece, from, extent.span().baseOffset()));
+                bytes -= extent.span().endOffset() > from ? extent.span().sizeBytes() : 0;
                 from = Math.max(from, extent.span().endOffset());
             }
-            missing.add(new Missing(piece, from, wanted.to()));
+            ranges.add(new Missing(piece, from, wanted.to()));
+            ranges.removeIf(range -> range.from() >= range.to());
+            if (!ranges.isEmpty()) {
+                long id = PieceIds.partitionOf(piece.pieceId());
+                byPartition.merge(id, new Uncopied(id, bytes, ranges), (first, next) -> new Uncopied(id, first.bytes + next.bytes,
+                        Stream.concat(first.ranges.stream(), next.ranges.stream()).toList()));
+            }
         });
-        missing.removeIf(range -> range.from() >= range.to());
-        return missing;
+        return byPartition.values().stream().sorted(Comparator.comparingLong(Uncopied::bytes)).toList();
     }
 
-    Manifest completedBy(List<CopyObject> added, long nextSequence) {
-        return manifest.withCopies(Stream.concat(kept.stream(), added.stream()).toList(), nextSequence);
+    List<CopyObject> copiesWith(List<CopyObject> added) {
+        return Stream.concat(kept.stream(), added.stream()).toList();
+    }
+
+    /** @param late the ids of the partitions that the added copies don't complete */
+    Manifest completedBy(List<CopyObject> added, long nextSequence, Set<Long> late) {
+        Manifest whole = manifest.withCopies(copiesWith(added), nextSequence);
+        return late.isEmpty() ? whole : new CarryOver(journal, listing, previous, late).applyTo(whole);
     }
 }

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -76,7 +77,7 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
                         unseen.add(extent.place().object());
                     }
                 })
-                .thenCompose(_ -> removePresent(unseen))
+                .thenCompose(_ -> removePresent(unseen, this::holderOf))
                 .thenCompose(_ -> unseen.isEmpty()
                         ? completedFuture(null)
                         : forEachExtent(manifest, extent -> {
@@ -89,7 +90,7 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
     }
 
     /** A listing may leave some out, so those are asked for by name. */
-    private CompletableFuture<Void> removePresent(Set<ObjectName> objects) {
+    static CompletableFuture<Void> removePresent(Set<ObjectName> objects, Function<ObjectName, Bucket> holders) {
         Map<String, Bucket> folders = new TreeMap<>();
         objects.forEach(object -> folders.computeIfAbsent(
                 ObjectName.folder(object.clusterId(), object.journal()), _ -> holderOf(object)));
@@ -102,7 +103,7 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
         return listed.thenCompose(_ -> {
             CompletableFuture<Void> asked = completedFuture(null);
             for (ObjectName object : List.copyOf(objects)) {
-                asked = asked.thenCompose(_ -> holderOf(object).get(object.key(), 0, 1))
+                asked = asked.thenCompose(_ -> holders.apply(object).get(object.key(), 0, 1))
                         .thenRun(() -> objects.remove(object))
                         .exceptionallyCompose(failure ->
                                 Failures.isNoSuchObject(failure) ? completedFuture(null) : failedFuture(failure));

@@ -1,5 +1,6 @@
 package quire.feature.tiering.bucket;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -38,7 +39,9 @@ public final class BucketService implements NodeService {
     private final Supplier<Restoration> restoration;
     private final Executor engine;
     private final BucketTraffic traffic = new BucketTraffic();
-    private volatile boolean ownsPrefix;
+    private final RefusedDeletions refusedDeletions = new RefusedDeletions();
+private long ticks;
+private volatile boolean ownsPrefix;
     private volatile @Nullable String claimFailure;
     private boolean isClaiming;
     private int ticksUntilClaim;
@@ -84,7 +87,10 @@ public final class BucketService implements NodeService {
         });
     }
 
-    public BucketSettings settings() {
+    /** It succeeds even if the bucket refuses some of the keys: see {@link RefusedDeletions}. They must all be of one cluster. */
+public CompletableFuture<Void> deleteWhatCanBe(List<String> keys) { return keys.isEmpty() ? completedFuture(null) : refusedDeletions.delete(bucket(), keys); }
+
+public BucketSettings settings() {
         return connection().host().settings();
     }
 
@@ -143,6 +149,7 @@ public final class BucketService implements NodeService {
         }
         traffic.tick();
         connection.bucket().tick();
+if (++ticks % Math.ceilDiv(settings().uploadMillis(), Ticks.MILLIS) == 0 && mayWrite()) { refusedDeletions.retrySome(bucket()); }
         if (!ownsPrefix && !isClaiming && --ticksUntilClaim < 0) {
             claim(clusterId.getAsLong());
         }
@@ -178,6 +185,6 @@ public final class BucketService implements NodeService {
 
     @Override
     public List<String> warnings() {
-        return trouble().map(why -> "can't use the bucket: " + why).stream().toList();
+        return Stream.concat(trouble().map(why -> "can't use the bucket: " + why).stream(), refusedDeletions.warning().stream()).toList();
     }
 }

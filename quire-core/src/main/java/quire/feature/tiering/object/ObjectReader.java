@@ -72,19 +72,7 @@ public final class ObjectReader {
                         : completedFuture(List.of()));
     }
 
-    /** Shows that an upload can be read back, by its footer, its directory and one block. */
-    public CompletableFuture<Void> sample(ObjectWriter.Written written, RandomGenerator random) {
-        Extent extent = written.extents().get(random.nextInt(written.extents().size()));
-        long offset = random.nextLong(extent.span().baseOffset(), extent.span().endOffset());
-        return directory(written.object().name(), written.object().sizeBytes())
-                .thenCompose(extents -> {
-                    if (!extents.equals(written.extents())) {
-                        throw written.object().root().damaged("lists other extents than were written");
-                    }
-                    return read(extent, offset, 1);
-                })
-                .thenAccept(_ -> {});
-    }
+    
 
     private static List<Extent> blocksIn(Extent extent, ByteBuffer table) {
         List<Extent> blocks = Extent.decode(table);

@@ -17,11 +17,11 @@ public final class ObjectWriter {
     static final long BLOCK_MILLIS = 5 * 60_000;
 
     public record Written(Envelope.Sealed object, List<Extent> extents) {
-        /** Uploads the object, and reads some of it back. */
+        /** Uploads the object, and reads all of it back. */
         public CompletableFuture<Void> store(BucketService service) {
             return object.upload(service.bucket())
                     .thenCompose(_ ->
-                            service.checked(() -> new ObjectReader(service.bucket()).sample(this, service.random())));
+                            new ReadBack(service).whole(object));
         }
     }
 

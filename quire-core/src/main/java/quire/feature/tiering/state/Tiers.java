@@ -2,6 +2,7 @@ package quire.feature.tiering.state;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.Span;
 import quire.model.codec.ByteReader;
@@ -276,6 +277,11 @@ public final class Tiers implements JournalStateMachine {
     private void forget(long pieceId) {
         liveBytes -= endOf(pieceId).liveBytes();
         pieces.remove(pieceId);
+    }
+
+    @Override
+    public void reportChangedPieces(LongConsumer onChange) {
+        pieces.watch(onChange);
     }
 
     @Override

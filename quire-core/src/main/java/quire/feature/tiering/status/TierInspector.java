@@ -1,5 +1,6 @@
 package quire.feature.tiering.status;
 
+import quire.feature.tiering.backup.BackupPart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -133,14 +134,18 @@ public final class TierInspector implements NodeService {
         return completedFuture(journal)
                 .thenComposeAsync(
                         _ -> node.part(journal, Part.class) instanceof Part part
-                                ? node.service(TierReader.class)
-                                        .verify(part.journal.replica(), from, isQuick)
+                                ? verify(part.journal, from, isQuick)
                                         .thenApply(Optional::of)
                                 : completedFuture(Optional.empty()),
                         node.engine());
     }
 
-    @Override
+    private CompletableFuture<TierVerifier.Stretch> verify(JournalContext journal, TierVerifier.Cursor from, boolean isQuick) {
+if (from.pieceId() != TierVerifier.Cursor.BACKUPS.pieceId()) { return node.service(TierReader.class).verify(journal.replica(), from, isQuick); }
+return node.part(journal.id(), BackupPart.class) instanceof BackupPart backups ? backups.verify(from, isQuick) : completedFuture(new TierVerifier.Stretch(0, 0, List.of(), null));
+}
+
+@Override
     public List<String> warnings() {
         if (!bucket.isSet() || !(isBehind() || (bucket.trouble().isPresent() && waitedMillis() > 0))) {
             return List.of();

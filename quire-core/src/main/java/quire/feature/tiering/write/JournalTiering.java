@@ -36,8 +36,8 @@ final class JournalTiering implements JournalPart {
                         service.bucket.settings().localMillis()));
     }
 
-    long untieredSinceMillis() {
-        return backlog.untieredSinceMillis();
+    long untieredSinceMillis(long pieceId) {
+        return backlog.untieredSinceMillis(pieceId);
     }
 
     void reconsiderTopics() {

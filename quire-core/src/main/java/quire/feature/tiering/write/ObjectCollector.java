@@ -71,7 +71,7 @@ final class ObjectCollector {
                                     .add(object.key()));
                     return completedFuture(isBeforeEnd.test(rows.getLast()));
                 })
-                .thenCompose(_ -> term.forEach(keysByCluster.values(), term.bucket.bucket()::delete))
+                .thenCompose(_ -> term.forEach(keysByCluster.values(), term.bucket::deleteWhatCanBe))
                 .thenComposeAsync(_ -> term.commit(new TierEntry.ObjectsDeleted(end)), term.engine);
     }
 }

@@ -206,13 +206,10 @@ final class UploadBacklog {
         return tiered().mapToLong(Queue::oldestMillis).min().orElseThrow();
     }
 
-    /** Unlike {@link #oldestMillis}, it visits every piece that waits, and goes by the topics as they are now. */
-    long untieredSinceMillis() {
-        return rows.values().stream()
-                .filter(row -> classes.of(row.pieceId) != RetentionClasses.UNTIERED)
-                .mapToLong(row -> row.untieredMillis)
-                .min()
-                .orElse(Long.MAX_VALUE);
+    long untieredSinceMillis(long pieceId) {
+        return rows.get(pieceId) instanceof Row row && classes.of(pieceId) != RetentionClasses.UNTIERED
+                ? row.untieredMillis
+                : Long.MAX_VALUE;
     }
 
     private Stream<Queue> tiered() {

@@ -108,9 +108,9 @@ public final class UploadService implements NodeService {
         return unexpectedFailure;
     }
 
-    /** No batch that waits for its upload is older than this journal time, which is {@code Long.MAX_VALUE} if none waits. For the engine thread. */
-    public long untieredSinceMillis(int journal) {
-        return Objects.requireNonNull(node.part(journal, JournalTiering.class)).untieredSinceMillis();
+    /** No batch of the piece that waits for its upload is older than this journal time, which is {@code Long.MAX_VALUE} if none waits. For the engine thread. */
+    public long untieredSinceMillis(int journal, long pieceId) {
+        return Objects.requireNonNull(node.part(journal, JournalTiering.class)).untieredSinceMillis(pieceId);
     }
 
     /** For the engine thread. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 import quire.model.PartitionMap;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -184,6 +185,11 @@ public final class PartitionTransactions implements JournalStateMachine {
                     arrival.piece(),
                     arrival.section() instanceof ByteReader in ? PieceTransactions.read(in) : PieceTransactions.NONE);
         }
+    }
+
+    @Override
+    public void reportChangedPieces(LongConsumer onChange) {
+        rows.watch(onChange);
     }
 
     @Override

@@ -1,0 +1,106 @@
+package quire.feature.tiering.backup;
+
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import quire.feature.tiering.object.Extent;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.object.ObjectName;
+import java.util.Objects;
+import java.util.Optional;
+import quire.model.PieceIds;
+import quire.feature.tiering.object.PieceKey;
+import java.util.function.Predicate;
+import quire.model.entry.SavedPiece;
+import java.util.Set;
+import quire.feature.tiering.object.Span;
+import java.util.stream.Stream;
+import quire.model.metadata.Topic;
+import quire.feature.tiering.backup.Manifest.CopyObject;
+import quire.feature.tiering.backup.PieceListing.Listed;
+
+/**
+ * Lets a backup go ahead though some partitions' copies aren't finished. Those stay as the previous backup has them, and the backup
+ * vouches for no later time than that one did.
+ *
+ * @param late the ids of those partitions
+ */
+record CarryOver(int journal, PieceListing listing, Manifest.Legacy previous, Set<Long> late) {
+    Manifest applyTo(Manifest draft) {
+        Map<PieceKey, SavedPiece> carried = Manifest.byKey(previous.whole().values().stream().filter(this::isLate).toList());
+        List<CopyObject> theirCopies = excerpts(previous.saved(), carried::containsKey);
+        Map<PieceKey, List<Extent>> theirExtents = theirCopies.stream().flatMap(copy -> copy.extents().stream())
+                .sorted(Extent.ORDER).collect(Collectors.groupingBy(Extent::piece));
+        carried.forEach((key, saved) -> require(isCovered(saved, listing.find(key), theirExtents.getOrDefault(key, List.of())), saved));
+
+        Map<Long, SavedPiece> pieces = new LinkedHashMap<>();
+        draft.pieces().stream().flatMap(saved -> isLate(saved) ? withoutCopies(saved).stream() : Stream.of(saved))
+                .forEachOrdered(saved -> pieces.put(saved.id(), saved));
+        carried.values().forEach(saved -> pieces.put(saved.id(), saved));
+
+        // A piece's extents must never overlap, so a carried one has only those that it had.
+        Map<ObjectName, CopyObject> copies = new LinkedHashMap<>();
+        Stream.concat(theirCopies.stream(), excerpts(draft.copies(), key -> !carried.containsKey(key)).stream())
+                .forEachOrdered(copy -> copies.merge(copy.name(), copy, (one, other) -> new CopyObject(0,
+                        Stream.concat(one.extents().stream(), other.extents().stream()).sorted(Extent.ORDER).toList())));
+        long nextSequence = draft.nextSequence();
+        for (CopyObject usable : draft.copies()) {
+            if (!(copies.get(usable.name()) instanceof CopyObject listed)) {
+                // A later backup will use it, so it mustn't pass for one that this has dropped.
+                nextSequence = Math.min(nextSequence, usable.name().sequence());
+            } else if (listed.extents().size() == usable.extents().size()) {
+                copies.put(usable.name(), usable);
+            }
+        }
+        return draft.withPieces(List.copyOf(pieces.values()), Math.min(draft.completeMillis(), previous.completeMillis()))
+                .withCopies(List.copyOf(copies.values()), nextSequence);
+    }
+
+    private boolean isLate(SavedPiece saved) {
+        return late.contains(PieceIds.partitionOf(saved.id()));
+    }
+
+    private static List<CopyObject> excerpts(List<CopyObject> copies, Predicate<PieceKey> isWanted) {
+        return copies.stream().flatMap(copy -> copy.excerpt(isWanted).stream()).toList();
+    }
+
+    /** A piece that the previous backup had no copies of is cut where its uploads end, or left out if it has been cleaned. */
+    private Optional<SavedPiece> withoutCopies(SavedPiece saved) {
+        Listed now = Objects.requireNonNull(listing.find(new PieceKey(saved.id(), saved.bornMillis())));
+        if (previous.of(now.key()) != null || PieceIds.isCopy(saved.id())) {
+            return Optional.empty();
+        }
+        boolean isRewritten = saved.piece().lastCopy() != null || Objects.requireNonNull(now.topic()).name().equals(Topic.GROUPS);
+        require(!isRewritten || now.tiered().offset() == 0, saved);
+        return isRewritten ? Optional.empty() : Optional.of(now.upToTieredEnd(journal));
+    }
+
+    /** Whether today's map and those extents have each of its offsets just once. */
+    private static boolean isCovered(SavedPiece saved, @Nullable Listed now, List<Extent> copied) {
+        long start = saved.extent().startOffset();
+        long tiered = now == null ? 0 : now.tiered().offset();
+        if (now != null && tiered > start && now.whole().extent().startOffset() > start) {
+            return false;
+        }
+        long reached = Math.max(start, tiered);
+        for (Extent extent : copied) {
+            Span span = extent.span();
+            if (span.endOffset() > start && span.endOffset() <= saved.extent().endOffset()) {
+                if (span.baseOffset() > reached || span.baseOffset() < tiered) {
+                    return false;
+                }
+                reached = span.endOffset();
+            }
+        }
+        return reached == saved.extent().endOffset();
+    }
+
+    /** It fails if the previous backup had the piece's messages from the map, which has since let them go. The next try copies on. */
+    private static void require(boolean canStayAsItWas, SavedPiece saved) {
+        if (!canStayAsItWas) {
+            throw new CancellationException("piece " + saved.id() + " is still being copied");
+        }
+    }
+}

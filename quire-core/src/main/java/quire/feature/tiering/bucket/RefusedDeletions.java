@@ -1,0 +1,47 @@
+package quire.feature.tiering.bucket;
+
+import quire.spi.Bucket;
+import quire.spi.BucketException;
+import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+/**
+ * The keys that the bucket wouldn't delete, though it answered. They hold up no other deletion, and are reported and tried again until
+ * they are gone. Those that a restart forgets, or that don't fit, are found again by a listing. Any thread may call it.
+ */
+final class RefusedDeletions {
+    /** With the server's reasons. The first is tried next. */
+    private final SequencedMap<String, String> keys = new LinkedHashMap<>();
+
+    CompletableFuture<Void> delete(Bucket bucket, List<String> doomed) {
+        return bucket.delete(doomed).thenRun(() -> note(doomed, List.of(), "")).exceptionallyCompose(failure -> {
+            if (Failures.cause(failure) instanceof BucketException refusal && !refusal.refusedKeys().isEmpty()) {
+                note(doomed, refusal.refusedKeys(), Failures.describe(refusal));
+                return completedFuture(null);
+            }
+            return failedFuture(failure);
+        });
+    }
+
+    private synchronized void note(List<String> tried, List<String> refused, String why) {
+        tried.forEach(keys::remove);
+        refused.stream().limit(Bucket.MAX_KEYS - keys.size()).forEach(key -> keys.put(key, why));
+    }
+
+    /** One folder's, since a request takes the keys of one cluster. The bucket's own service reports a failure. */
+    synchronized void retrySome(Bucket bucket) {
+        if (!keys.isEmpty()) {
+            String first = keys.firstEntry().getKey();
+            String folder = first.substring(0, first.indexOf('/') + 1);
+            var _ = delete(bucket, keys.keySet().stream().filter(key -> key.startsWith(folder)).toList());
+        }
+    }
+
+    synchronized Optional<String> warning() {
+        return keys.values().stream().findFirst().map(why -> "can't erase %d objects from the bucket: %s".formatted(keys.size(), why));
+    }
+}

@@ -1,0 +1,135 @@
+package quire.simulator;
+
+import quire.model.metadata.AdminCommand;
+import java.util.ArrayList;
+import quire.spi.BucketSettings;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import quire.feature.tiering.status.TierInspector;
+import quire.feature.tiering.read.TierVerifier;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
+import quire.feature.tiering.read.TierVerifier.Cursor;
+
+/** The copies that backups make of compacted topics. */
+class BackupCopiesTest {
+    private static final long PERIOD_MILLIS = 2000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(3)
+            .bucket(new BucketSettings(60_000, PERIOD_MILLIS, 4 << 10, 4 << 10, 1 << 20, 144 * PERIOD_MILLIS)).start();
+    private final SimulatedPartition orders = cluster.createPartition("shop.orders");
+
+    private SimulatedPartition table(String setting, long millis) {
+        SimulatedPartition table = cluster.createTopic("bank.table", 1, Map.of("cleanup.policy", "compact", setting, "" + millis)).getFirst();
+        table.moveTo(orders.journal());
+        return table;
+    }
+
+    private static void fill(SimulatedPartition table, int keys) {
+        IntStream.range(0, keys).forEach(key -> table.produce("key%d=%500s".formatted(key, "row")).awaitAcknowledged());
+    }
+
+    private static List<String> read(Remains.Restored restored, SimulatedPartition partition) {
+        return Remains.readAll(restored.cluster().partition(partition.id())).values().stream().map(KeyedRecord::text).toList();
+    }
+
+    private Remains.Restored restore() {
+        return Remains.of(cluster).restore(-1, OptionalLong.empty(), BackupWorkload::keepingAll);
+    }
+
+    @Test
+    void aTableThatIsCleanedFasterThanItIsCopiedHoldsUpNoNeighboursBackupAndIsSavedToo() {
+        SimulatedPartition table = table("max.compaction.lag.ms", 500);
+        fill(table, 300);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        // A copy of the table then takes about five periods.
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
+        List<Long> writtenMillis = new ArrayList<>();
+        for (int step = 0; step <= 200; step++) {
+            table.produce("counter=" + step).awaitAcknowledged();
+            orders.produce("order " + step).awaitAcknowledged();
+            writtenMillis.add(cluster.wallMillis());
+            cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
+            if (step >= 100 && step % 10 == 0) {
+                Remains.Restored restored = restore();
+                long vouchedFor = writtenMillis.stream().filter(millis -> millis < restored.completeMillis()).count();
+                assertThat(read(restored, orders)).hasSizeGreaterThan(step - 10);
+                assertThat(vouchedFor).isGreaterThan(step - 50);
+                assertThat(read(restored, table)).hasSizeGreaterThan(300).last()
+                        .matches(text -> Long.parseLong(text.substring("counter=".length())) >= vouchedFor - 1);
+            }
+        }
+    }
+
+    @Test
+    void aCopyThatTheBucketLosesIsMadeAgainEvenInAnIdleCluster() {
+        SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
+        fill(table, 6);
+        cluster.runFor(ofMillis(10 * PERIOD_MILLIS));
+        cluster.bucketWatch().objectsHolding("key3=").forEach(cluster.bucket().objects()::remove);
+
+        cluster.runFor(ofMillis(13 * PERIOD_MILLIS));
+
+        assertThat(read(restore(), table)).hasSize(6);
+    }
+
+    @Test
+    void verificationNamesADamagedCopyAndHasItMadeAgain() {
+        SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
+        fill(table, 6);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        requireNonNull(cluster.bucket().objects().get(cluster.bucketWatch().objectsHolding("key3=").getFirst()))[200] ^= 1;
+
+        assertThat(verify()).singleElement().asString().contains("their backup is lost");
+
+        cluster.runFor(ofMillis(PERIOD_MILLIS));
+        assertThat(verify()).isEmpty();
+        assertThat(read(restore(), table)).hasSize(6);
+    }
+
+    @Test
+    void backupsThatTheBucketLosesAreMadeAgainEvenInAnIdleCluster() {
+        orders.fill(3);
+        cluster.runFor(ofMillis(10 * PERIOD_MILLIS));
+        cluster.bucket().objects().keySet().removeIf(key -> key.startsWith("backup/"));
+
+        cluster.runFor(ofMillis(13 * PERIOD_MILLIS));
+
+        assertThat(read(restore(), orders)).hasSize(3);
+    }
+
+    @Test
+    void aKeyThatCannotBeDeletedIsReportedUntilItGoesAndHoldsUpNoErasure() {
+        orders.produce("a secret").awaitAcknowledged();
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        Set<String> held = new HashSet<>(cluster.bucket().objects().keySet());
+        cluster.bucketWatch().objectsHolding("a secret").forEach(held::remove);
+        cluster.bucket().protect(held::contains);
+        SimulatedNode leader = orders.leader();
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+
+        cluster.runFor(ofMillis(288 * PERIOD_MILLIS));
+
+        assertThat(cluster.bucketWatch().objectsHolding("a secret")).isEmpty();
+        assertThat(leader.broker().status().warnings()).anyMatch(warning -> warning.contains("can't erase"));
+        cluster.bucket().protect(_ -> false);
+        cluster.runFor(ofMillis(5 * PERIOD_MILLIS));
+        assertThat(leader.broker().status().warnings()).isEmpty();
+    }
+
+    private List<TierVerifier.Fault> verify() {
+        List<TierVerifier.Fault> faults = new ArrayList<>();
+        for (Cursor from = Cursor.START; from != null; ) {
+            var stretch = cluster.await(orders.leader().broker().service(TierInspector.class).verify(orders.journal(), from, false)).orElseThrow();
+            faults.addAll(stretch.faults());
+            from = stretch.next();
+        }
+        return faults;
+    }
+}
