@@ -12,7 +12,10 @@ public interface Bucket extends ByteRanges {
     /** The most that one listing returns, and one deletion takes. */
     int MAX_KEYS = 1000;
 
-    record Listed(String key, long sizeBytes) {}
+    /** How much longer a call may take for the bytes that it carries: enough for a link of 64 KB/s. */
+static long transferMillis(long bytes) { return bytes / 64; }
+
+record Listed(String key, long sizeBytes) {}
 
     /** One that fails may still take effect, even later. So it may be repeated only with the same bytes. */
     CompletableFuture<Void> put(String key, List<ByteBuffer> parts);
@@ -20,7 +23,7 @@ public interface Bucket extends ByteRanges {
     /** The first keys after {@code after} that start so, in order, or none at the end. Recent changes may not show. */
     CompletableFuture<List<Listed>> list(String startingWith, String after);
 
-    /** Keys that don't exist are no error. One that fails may have deleted some. */
+    /** Keys that don't exist are no error. One that fails may have deleted some, or all but its {@link BucketException#refusedKeys}. */
     CompletableFuture<Void> delete(List<String> keys);
 
     /** The objects under another prefix of the same store, which is empty or ends in a slash. */

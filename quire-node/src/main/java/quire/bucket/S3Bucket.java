@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quire.spi.Bucket;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import quire.spi.BucketException;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -40,16 +43,20 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * given: it reads none of the machine's AWS files, and never asks a metadata service.
  */
 public final class S3Bucket implements Bucket, AutoCloseable {
-    private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int PARTIAL_CONTENT = 206;
+private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final BucketAddress address;
     private final S3Client client;
     private final ExecutorService threads;
     private final StoreClock clock;
+private final Duration deadline;
+private final S3Deletions deletions;
 
-    /** @param deadline for a whole call, which is tried once */
+    /** @param deadline for a whole call, which is tried once. One that carries many bytes gets {@linkplain Bucket#transferMillis longer}. */
     public S3Bucket(BucketAddress address, AwsCredentialsProvider keys, Duration deadline) {
         this.address = address;
+this.deadline = deadline;
         this.threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofVirtual().name("bucket").factory());
         this.clock = new StoreClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis);
@@ -66,12 +73,15 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                 .addPlugin(LegacyMd5Plugin.create())
                 .httpClientBuilder(UrlConnectionHttpClient.builder()
                         .connectionTimeout(deadline.dividedBy(4))
-                        .socketTimeout(deadline.dividedBy(2)))
+                        
+// The answer to a PUT comes only once the socket's buffers have drained.
+.socketTimeout(deadline.multipliedBy(2)))
                 .overrideConfiguration(call -> call.apiCallTimeout(deadline)
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(clock)
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
+this.deletions = new S3Deletions(client);
     }
 
     private S3Bucket(S3Bucket other, String prefix) {
@@ -80,6 +90,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         this.client = other.client;
         this.threads = other.threads;
         this.clock = other.clock;
+this.deadline = other.deadline;
+this.deletions = other.deletions;
     }
 
     @Override
@@ -96,16 +108,21 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
         return call("write " + key, () -> {
             long length = parts.stream().mapToLong(ByteBuffer::remaining).sum();
-            client.putObject(
+            var response = client.putObject(
                     request -> request.bucket(address.name())
                             .key(address.prefix() + key)
-                            .contentMD5(md5(parts)),
+                            .contentMD5(md5(parts)).overrideConfiguration(allowingFor(length)),
                     RequestBody.fromContentProvider(() -> stream(parts), length, "application/octet-stream"));
+deletions.noteVersion(response.versionId());
             return null;
         });
     }
 
-    private static InputStream stream(List<ByteBuffer> parts) {
+    private AwsRequestOverrideConfiguration allowingFor(long bytes) {
+return AwsRequestOverrideConfiguration.builder().apiCallTimeout(deadline.plusMillis(Bucket.transferMillis(bytes))).build();
+}
+
+private static InputStream stream(List<ByteBuffer> parts) {
         return new SequenceInputStream(Collections.enumeration(parts.stream()
                 .map(part -> new ByteBufferBackedInputStream(part.duplicate()))
                 .toList()));
@@ -130,8 +147,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                 return client.getObject(
                         request -> request.bucket(address.name())
                                 .key(address.prefix() + key)
-                                .range(range),
-                        (response, body) -> readAtMost(length, body));
+                                .range(range).overrideConfiguration(allowingFor(length)),
+(response, body) -> position == 0 || response.sdkHttpResponse().statusCode() == PARTIAL_CONTENT ? Optional.of(readAtMost(length, body)) : Optional.<ByteBuffer>empty())
+.orElseThrow(() -> S3Errors.failure(BucketException.Reason.MISCONFIGURED, address, "read " + key, "the server, or a proxy before it, ignores the Range header"));
             } catch (S3Exception e) {
                 if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
                     return ByteBuffer.allocate(0);
@@ -156,8 +174,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                                 .prefix(address.prefix() + startingWith)
                                 .startAfter(after.isEmpty() ? null : address.prefix() + after)
                                 .maxKeys(MAX_KEYS))
-                        .contents()
-                        .stream()
+                        .stream().flatMap(page -> requireListing(page, startingWith).contents().stream())
                         .filter(object -> !object.key().endsWith("/"))
                         .limit(MAX_KEYS)
                         .map(object -> new Listed(
@@ -165,27 +182,20 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .toList());
     }
 
-    @Override
+    /** An answer without a listing in it mustn't pass for an empty one. */
+private ListObjectsV2Response requireListing(ListObjectsV2Response page, String startingWith) {
+if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
+throw S3Errors.failure(BucketException.Reason.UNAVAILABLE, address, "list " + startingWith, "the answer isn't a whole listing");
+}
+return page;
+}
+
+@Override
     public CompletableFuture<Void> delete(List<String> keys) {
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<ObjectIdentifier> objects = keys.stream()
-                .map(key ->
-                        ObjectIdentifier.builder().key(address.prefix() + key).build())
-                .toList();
-        return call("delete " + keys.getFirst(), () -> {
-            var response = client.deleteObjects(request -> request.bucket(address.name())
-                    .delete(all -> all.objects(objects).quiet(true)));
-            for (S3Error error : response.errors()) {
-                BucketException failure =
-                        S3Errors.of(address, "delete " + error.key(), 0, error.code(), error.message());
-                if (failure.reason() != BucketException.Reason.NO_SUCH_OBJECT) {
-                    throw failure;
-                }
-            }
-            return null;
-        });
+        return call("delete " + keys.getFirst(), () -> { deletions.delete(address, keys); return null; });
     }
 
     private <T> CompletableFuture<T> call(String what, Supplier<T> blocking) {

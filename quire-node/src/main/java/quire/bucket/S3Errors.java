@@ -48,7 +48,7 @@ final class S3Errors {
         };
     }
 
-    private static BucketException failure(Reason reason, BucketAddress address, String what, String why) {
+    static BucketException failure(Reason reason, BucketAddress address, String what, String why) {
         return new BucketException(reason, "can't " + what + " in " + address + ": " + why);
     }
 }

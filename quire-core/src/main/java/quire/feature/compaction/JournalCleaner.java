@@ -1,5 +1,6 @@
 package quire.feature.compaction;
 
+import quire.feature.tiering.backup.BackupPart;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,7 @@ final class JournalCleaner implements JournalPart {
                 && catalog.topicOfPartition(pieceId) instanceof Topic topic
                 && catalog.routeOf(PieceIds.partitionOf(pieceId)) instanceof Route route
                 && route.journal() == journal.id()
-                && route.pieceId() == pieceId
+                && route.pieceId() == pieceId && !(node.part(journal.id(), BackupPart.class) instanceof BackupPart backups && backups.holdsCleaningOf(route.partitionId()))
                 && journal.replica().state().partition(pieceId) instanceof Partition open) {
             return new CleaningPass(node, journal, log, topic, route, open);
         }

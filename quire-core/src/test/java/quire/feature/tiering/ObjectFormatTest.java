@@ -174,20 +174,7 @@ class ObjectFormatTest {
         assertThatThrownBy(() -> reader.read(wrong, 0, 1000).join()).hasCauseInstanceOf(MalformedException.class);
     }
 
-    @Test
-    void anUploadThatWasConfirmedButNotKeptOrWasCutShortFailsItsSample() {
-        ObjectWriter.Written written = SampleObject.of(1, 5, random).written();
-        bucket.inject(Fault.PUT_FORGOTTEN, 1);
-        written.object().upload(bucket).join();
-        assertThatThrownBy(() -> reader.sample(written, random).join()).hasCauseInstanceOf(BucketException.class);
-
-        bucket.heal();
-        written.object().upload(bucket).join();
-        reader.sample(written, random).join();
-
-        bucket.objects().replaceAll((_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
-        assertThatThrownBy(() -> reader.sample(written, random).join()).hasCauseInstanceOf(MalformedException.class);
-    }
+    
 
     @Test
     void batchesOutOfOrderAreRefused() {

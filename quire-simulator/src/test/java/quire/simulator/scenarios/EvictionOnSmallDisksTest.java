@@ -37,13 +37,13 @@ class EvictionOnSmallDisksTest extends TieringStory {
     }
 
     @Test
-    void inAnOutageWhatWasUploadedMakesRoomAndNothingElseIsDropped() {
+    void inAnOutageFullDisksRefuseWritesAndNothingIsEvictedOrDropped() {
         write(300);
         awaitUploaded();
         bucket.inject(Fault.UNAVAILABLE, 1);
         long acknowledged = write(1000).stream().filter(Outcome.OK::equals).count();
-        assertThat(acknowledged).isBetween(500L, 999L);
-        assertThat(state().localStart(orders.id())).isEqualTo(300);
+        assertThat(acknowledged).isBetween(200L, 699L);
+        assertThat(state().localStart(orders.id())).isZero();
 
         cluster.healAndSettle();
         cluster.runFor(ofSeconds(30));
@@ -52,6 +52,20 @@ class EvictionOnSmallDisksTest extends TieringStory {
     }
 
     @Test
+void anObjectThatTheBucketRefusesIsUploadedAgainAndNotEvictedUnchecked() {
+write(20);
+awaitUploaded();
+String refused = objects().getFirst();
+watch.spoil(refused, false);
+bucket.deny(refused::equals);
+
+assertThat(write(1500)).containsOnly(Outcome.OK);
+
+assertThat(objects()).doesNotContain(refused);
+assertThat(orders.consumeAll()).hasSize(1520);
+}
+
+@Test
     void aFollowerWhoseDiskIsFullFreesWhatItsLeaderHasEvictedSince() {
         bucket.inject(Fault.UNAVAILABLE, 1);
         write(300);

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,19 @@ class EvictionTest extends TieringStory {
     }
 
     @Test
+void anObjectWithOneDamagedByteIsUploadedAgainBeforeItsEviction() {
+List<String> texts = orders.fill(100);
+awaitUploaded();
+String damaged = objects().getFirst();
+requireNonNull(bucket.objects().get(damaged))[200] ^= 1;
+
+awaitEvicted();
+
+assertThat(objects()).doesNotContain(damaged);
+assertThat(orders.consumeAll()).isEqualTo(texts);
+}
+
+@Test
     void aBucketThatIsEmptiedLosesNothingThatIsStillLocal() {
         List<String> texts = orders.fill(100);
         cluster.runFor(ofSeconds(4));

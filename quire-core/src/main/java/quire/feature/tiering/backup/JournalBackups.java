@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -39,6 +41,8 @@ import quire.spi.PieceView;
  * An idle journal in a busy cluster is saved again, since only that shows a restore that it lacks nothing.
  */
 final class JournalBackups {
+private static final Logger LOG = LoggerFactory.getLogger(JournalBackups.class);
+
     /** A step of a listing takes 1,024 pieces with the usual blocks, and so about a millisecond. */
     private static final int BLOCK_BYTES_PER_PIECE = 1024;
 

@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -75,19 +77,20 @@ boolean isExcerpt() { return madeMillis == 0; }
      * What a leader needs of its journal's latest backup.
      *
      * @param whole by id, the pieces that were saved to their ends, or that list cleaned copies
+     * @param tieredPartitions the ids of the partitions that have messages in other pieces than those
      * @param saved the copies as that backup lists them
      * @param copies those that the next may use, with any that have been made since
      */
-    record Legacy(long completeMillis, Map<Long, SavedPiece> whole, List<CopyObject> saved, List<CopyObject> copies) {
-        static final Legacy NONE = new Legacy(0, Map.of(), List.of(), List.of());
+    record Legacy(long completeMillis, Map<Long, SavedPiece> whole, LongSet tieredPartitions, List<CopyObject> saved, List<CopyObject> copies) {
+        static final Legacy NONE = new Legacy(0, Map.of(), LongSet.of(), List.of(), List.of());
 
         Legacy withCopies(List<CopyObject> usable) {
-            return new Legacy(completeMillis, whole, saved, usable);
+            return new Legacy(completeMillis, whole, tieredPartitions, saved, usable);
         }
 
         Legacy without(Set<ObjectName> lost) {
             Predicate<CopyObject> isLeft = copy -> !lost.contains(copy.name());
-            return new Legacy(completeMillis, whole, saved.stream().filter(isLeft).toList(), copies.stream().filter(isLeft).toList());
+            return new Legacy(completeMillis, whole, tieredPartitions, saved.stream().filter(isLeft).toList(), copies.stream().filter(isLeft).toList());
         }
 
         Set<ObjectName> namesInUse() {
@@ -117,7 +120,8 @@ boolean isExcerpt() { return madeMillis == 0; }
                         || copiedEnds.getOrDefault(new PieceKey(saved.id(), saved.bornMillis()), -1L)
                                 == saved.extent().endOffset())
                 .collect(Collectors.toMap(SavedPiece::id, saved -> saved, (first, _) -> first));
-        return new Legacy(completeMillis, whole, copies, copies);
+        LongSet tiered = LongOpenHashSet.toSet(pieces.stream().filter(saved -> !saved.extent().isEmpty() && !whole.containsKey(saved.id())).mapToLong(saved -> PieceIds.partitionOf(saved.id())));
+return new Legacy(completeMillis, whole, tiered, copies, copies);
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {

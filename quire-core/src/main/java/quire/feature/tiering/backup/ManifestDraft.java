@@ -1,6 +1,6 @@
 package quire.feature.tiering.backup;
 
-import quire.feature.usage.CarryOver;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.ArrayList;
@@ -209,6 +209,6 @@ List<Uncopied> missing() {
     /** @param late the ids of the partitions that the added copies don't complete */
     Manifest completedBy(List<CopyObject> added, long nextSequence, Set<Long> late) {
         Manifest whole = manifest.withCopies(copiesWith(added), nextSequence);
-        return late.isEmpty() ? whole : new CarryOver(journal, listing, previous, late).applyTo(whole);
+        return late.isEmpty() ? whole : new PartialManifest(journal, listing, previous, late).applyTo(whole);
     }
 }

@@ -1,5 +1,16 @@
 package quire.feature.tiering.backup;
 
+import java.util.ArrayDeque;
+import quire.feature.tiering.bucket.BucketService;
+import quire.model.entry.CommittedBatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import quire.feature.tiering.write.LocalBatches;
+import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectWriter;
+import quire.spi.ReplicaView;
+import java.util.function.Supplier;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.Comparator;

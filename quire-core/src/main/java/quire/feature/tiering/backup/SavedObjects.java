@@ -93,7 +93,7 @@ record SavedObjects(BucketService service, List<Restoration.Source> sources) {
     static CompletableFuture<Void> removePresent(Set<ObjectName> objects, Function<ObjectName, Bucket> holders) {
         Map<String, Bucket> folders = new TreeMap<>();
         objects.forEach(object -> folders.computeIfAbsent(
-                ObjectName.folder(object.clusterId(), object.journal()), _ -> holderOf(object)));
+                ObjectName.folder(object.clusterId(), object.journal()), _ -> holders.apply(object)));
         CompletableFuture<Void> listed = completedFuture(null);
         for (var folder : folders.entrySet()) {
             listed = listed.thenCompose(_ -> BackupFolder.listAll(folder.getValue(), folder.getKey()))

@@ -67,7 +67,10 @@ private volatile boolean ownsPrefix;
         return ownsPrefix && !restoration.get().isUnderWay();
     }
 
-    /** Each call has a deadline, and a few tries while the bucket is unavailable. */
+    /** Fails unless the bucket answers just now, and no restored cluster has taken the prefix over. */
+public CompletableFuture<Void> confirmUsable() { return PrefixOwner.requireNoHeir(bucket()); }
+
+/** Each call has a deadline, and a few tries while the bucket is unavailable. */
     public Bucket bucket() {
         return connection().bucket();
     }
@@ -99,9 +102,7 @@ public BucketSettings settings() {
         return connection().host().worker();
     }
 
-    public RandomGenerator random() {
-        return connection().host().random();
-    }
+    
 
     private long wallMillis() {
         return connection().host().wallMillis().getAsLong();

@@ -23,14 +23,7 @@ public final class PrefixOwner {
         String self = nameOf(clusterId);
         String key = FOLDER + self;
         ByteBuffer mark = US_ASCII.encode("A Quire cluster keeps its old messages under this prefix.\n");
-        return heirs(bucket)
-                .thenCompose(heirs -> {
-                    if (!heirs.isEmpty()) {
-                        throw misconfigured("the prefix has been taken over by cluster " + heirs.getFirst()
-                                + ", which was restored from it");
-                    }
-                    return owners(bucket);
-                })
+        return requireNoHeir(bucket).thenCompose(_ -> owners(bucket))
                 .thenCompose(owners -> {
                     if (!owners.isEmpty() && !owners.contains(self)) {
                         throw misconfigured(
@@ -46,7 +39,13 @@ public final class PrefixOwner {
                 });
     }
 
-    /** The clusters that have claimed it, by their ids in hexadecimal. */
+    static CompletableFuture<Void> requireNoHeir(Bucket bucket) {
+return heirs(bucket).thenAccept(heirs -> {
+if (!heirs.isEmpty()) { throw misconfigured("the prefix has been taken over by cluster " + heirs.getFirst() + ", which was restored from it"); }
+});
+}
+
+/** The clusters that have claimed it, by their ids in hexadecimal. */
     public static CompletableFuture<List<String>> owners(Bucket bucket) {
         return marks(bucket, FOLDER);
     }

@@ -119,13 +119,11 @@ public final class TierInspector implements NodeService {
                 > Math.max(LEAST_OVERDUE_MILLIS, 2 * bucket.settings().uploadMillis());
     }
 
-    /** What is in the bucket already makes way when space runs short. */
+    /** Nothing is evicted while the bucket fails, so what it already has makes no room. */
     private @Nullable Long diskSecondsLeft() {
         double bytesPerSecond = recentBytes / Math.max(1, recentTicks) * Ticks.PER_SECOND;
-        long evictable = node.parts(Part.class).stream()
-                .mapToLong(part -> Tiers.evictableBytes(part.journal.replica().state()))
-                .sum();
-        return bytesPerSecond < 1 ? null : (long) ((node.freeBytes() + (double) evictable) / bytesPerSecond);
+        
+        return bytesPerSecond < 1 ? null : (long) (node.freeBytes() / bytesPerSecond);
     }
 
     /** Empty if this node has no replica of the journal. Any thread may call it. */

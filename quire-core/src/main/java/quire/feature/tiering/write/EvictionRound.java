@@ -1,5 +1,7 @@
 package quire.feature.tiering.write;
 
+import quire.spi.BucketException;
+import quire.feature.tiering.object.ReadBack;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -25,12 +27,17 @@ import quire.model.entry.Payload;
 import quire.spi.PieceView;
 
 /**
- * Finds the extents that are old enough to be evicted, and checks their objects. It goes through the map as a reader will, so nothing
+ * Finds the extents that are old enough to be evicted, and reads all of them back. It goes through the map as a reader will, so nothing
  * is evicted that the bucket hasn't just shown the way to.
  */
 final class EvictionRound {
     private static final int MAX_EXTENTS = 32_768;
-    private static final int CHECKS_AT_ONCE = 8;
+    
+
+/** So that a long backlog frees its space step by step. */
+private static final int MAX_OBJECTS = 16;
+
+private static final int CHECKS_AT_ONCE = 4;
 
     private final LeaderTerm term;
     private final TierMap map;
@@ -40,11 +47,15 @@ final class EvictionRound {
     /** Without a gap from each piece's local start. */
     private final Map<PieceKey, List<Extent>> due = new LinkedHashMap<>();
 
-    /** Of each object the extent that lies last in it, since that also shows an object that was cut short. */
-    private final Map<ObjectName, Extent> samples = new LinkedHashMap<>();
+    private final Map<ObjectName, List<Extent>> dueByObject = new LinkedHashMap<>();
+
+/** Those for which the bucket gave an error, which says nothing of what it holds. */
+private final Set<ObjectName> refused = Collections.synchronizedSet(new LinkedHashSet<>());
+
 
     private final Set<ObjectName> lost = Collections.synchronizedSet(new LinkedHashSet<>());
     private int dueExtents;
+private boolean isCutShort;
     private long localExtents;
     private long oldestLeftMillis = Long.MAX_VALUE;
 
@@ -67,11 +78,11 @@ final class EvictionRound {
                         () -> map.recent().forEach(directory -> directory.forEach(this::consider)),
                         term.bucket.worker())
                 .thenCompose(_ -> term.forEach(
-                        samples.values().stream()
+                        dueByObject.values().stream()
                                 .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
                                 .toList(),
                         some -> CompletableFuture.allOf(
-                                some.stream().map(this::check).toArray(CompletableFuture<?>[]::new))));
+                                some.stream().map(this::check).toArray(CompletableFuture<?>[]::new)))).thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
     }
 
     private CompletableFuture<Void> search(Run run) {
@@ -99,42 +110,39 @@ final class EvictionRound {
         long reached = due.get(extent.piece()) instanceof List<Extent> chain
                 ? chain.getLast().span().endOffset()
                 : 0;
-        if (span.lastMillis() > upToMillis || isCutShort() || span.baseOffset() > Math.max(reached, localStart)) {
+        ObjectName object = extent.place().object();
+boolean isDue = span.lastMillis() <= upToMillis && span.baseOffset() <= Math.max(reached, localStart);
+boolean fits = dueExtents < MAX_EXTENTS && (dueByObject.size() < MAX_OBJECTS || dueByObject.containsKey(object));
+isCutShort |= isDue && !fits;
+if (!isDue || !fits) {
             oldestLeftMillis = Math.min(oldestLeftMillis, span.lastMillis());
             return;
         }
         dueExtents++;
         due.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent);
-        samples.merge(
-                extent.place().object(),
-                extent,
-                BinaryOperator.maxBy(
-                        Comparator.comparingInt(each -> each.place().position())));
-    }
+        dueByObject.computeIfAbsent(object, _ -> new ArrayList<>()).add(extent);
+}
 
-    private CompletableFuture<?> check(Extent extent) {
-        return term.bucket
-                .checked(() -> new ObjectReader(term.bucket.bucket())
-                        .read(extent, extent.span().endOffset() - 1, 1))
-                .thenAccept(_ -> {})
-                .exceptionallyCompose(failure -> {
-                    if (!Failures.isLoss(failure)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    lost.add(extent.place().object());
-                    return completedFuture(null);
-                });
-    }
+private CompletableFuture<?> check(List<Extent> extents) {
+return new ReadBack(term.bucket).extents(extents).exceptionallyCompose(failure -> {
+if (!Failures.isLoss(failure) && !(Failures.cause(failure) instanceof BucketException)) { return CompletableFuture.failedFuture(failure); }
+(Failures.isLoss(failure) ? lost : refused).add(extents.getFirst().place().object());
+// An outage ends the round.
+return refused.size() > CHECKS_AT_ONCE ? term.bucket.confirmUsable() : completedFuture(null);
+});
+}
 
     boolean isCutShort() {
-        return dueExtents == MAX_EXTENTS;
+        return isCutShort;
     }
 
     long oldestLeftMillis() {
-        return lost.isEmpty() ? oldestLeftMillis : Math.min(oldestLeftMillis, upToMillis);
+        return lost.isEmpty() && refused.isEmpty() ? oldestLeftMillis : Math.min(oldestLeftMillis, upToMillis);
     }
 
-    Set<ObjectName> lost() {
+    Set<ObjectName> refused() { return refused; }
+
+Set<ObjectName> lost() {
         return lost;
     }
 
@@ -142,7 +150,7 @@ final class EvictionRound {
     List<Payload.Eviction> evictions() {
         List<Payload.Eviction> evictions = new ArrayList<>();
         due.forEach((piece, chain) -> chain.stream()
-                .takeWhile(extent -> !lost.contains(extent.place().object()))
+                .takeWhile(extent -> !lost.contains(extent.place().object()) && !refused.contains(extent.place().object()))
                 .map(Extent::span)
                 .reduce((_, last) -> last)
                 .filter(last -> last.endOffset() > localStart(piece))

@@ -1,5 +1,8 @@
 package quire.feature.tiering.write;
 
+import java.util.HashMap;
+import java.util.Map;
+import quire.feature.tiering.object.ObjectName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,14 +29,18 @@ final class Evictor {
 
     private static final int PIECES_PER_ENTRY = 8192;
 
-    private final LeaderTerm term;
+    /** An object that the bucket refuses in so many rounds running, while it serves others, is as good as lost. */
+private static final int REFUSALS_OF_A_LOST_OBJECT = 3;
+
+private final LeaderTerm term;
     private final BucketDamage damage;
     private final Job job;
 
     /** Those in which nothing is left to evict, so that they needn't be read again. */
     private final Set<Run> spentRuns = new HashSet<>();
 
-    private long lastRoundMillis;
+    private final Map<ObjectName, Integer> refusals = new HashMap<>();
+private long lastRoundMillis;
     private boolean isCutShort;
 
     /** No extent that is still local ends earlier. A new leader assumes the worst. */
@@ -134,36 +141,20 @@ final class Evictor {
                             oldestLocalMillis =
                                     Math.min(Math.min(lastRoundMillis, oldestNewMillis), round.oldestLeftMillis());
                             round.lost().forEach(damage::onCheckFailed);
+countRefusals(round.refused());
                             List<Payload.Eviction> evictions = round.evictions();
                             isCutShort = round.isCutShort() && !evictions.isEmpty();
                             return commit(evictions);
                         },
-                        term.engine)
-                .exceptionallyComposeAsync(
-                        failure ->
-                                mayGoUnchecked(failure) ? commit(allTiered()) : CompletableFuture.failedFuture(failure),
                         term.engine);
-    }
+}
 
-    /** Each object was read back after its upload. That must do if the bucket is out of reach and writes would soon be refused. */
-    private boolean mayGoUnchecked(Throwable failure) {
-        return term.log.headroom() != Headroom.AMPLE
-                && !damage.isAnyKnown()
-                && Failures.cause(failure) instanceof BucketException refusal
-                && (refusal.reason() == BucketException.Reason.UNAVAILABLE
-                        || refusal.reason() == BucketException.Reason.DENIED);
-    }
-
-    private List<Payload.Eviction> allTiered() {
-        Tiers tiers = term.tiers();
-        return term.state.partitions().stream()
-                .filter(piece -> tiers.tieredOffset(piece.id()) > piece.localStart())
-                .map(piece -> new Payload.Eviction(
-                        piece.id(),
-                        tiers.tieredOffset(piece.id()),
-                        tiers.endOf(piece.id()).bytesBefore()))
-                .toList();
-    }
+private void countRefusals(Set<ObjectName> refused) {
+refusals.keySet().retainAll(refused);
+for (ObjectName object : refused) {
+if (refusals.merge(object, 1, Integer::sum) >= REFUSALS_OF_A_LOST_OBJECT) { damage.onCheckFailed(object); }
+}
+}
 
     private CompletableFuture<Void> commit(List<Payload.Eviction> evictions) {
         return CompletableFuture.allOf(evictions.stream()

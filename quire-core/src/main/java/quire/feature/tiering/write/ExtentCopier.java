@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.spi.BucketException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -26,7 +27,8 @@ import quire.spi.PieceView;
 final class ExtentCopier {
     private final LeaderTerm term;
     private final MapEdit edit;
-    private final Set<ObjectName> unreadable;
+    private final Set<ObjectName> lost;
+private final Set<ObjectName> unreadable;
     private final int objectBytes;
     private final int readBytes;
     private final Map<ObjectName, SequentialReader> sources = new HashMap<>();
@@ -36,8 +38,12 @@ final class ExtentCopier {
     /** Of the next batch of the extent that is being copied. */
     private long offset;
 
-    /** @param unreadable gets each object of which some retained batches can't be had. Its other extents are still copied. */
-    ExtentCopier(LeaderTerm term, MapEdit edit, List<ObjectUse> objects, Set<ObjectName> unreadable) {
+    /**
+ * @param lost have failed their checks, so any error from the bucket counts as their loss
+ * @param unreadable gets each object of which some retained batches can't be had. Its other extents are still copied.
+ */
+    ExtentCopier(LeaderTerm term, MapEdit edit, List<ObjectUse> objects, Set<ObjectName> lost, Set<ObjectName> unreadable) {
+this.lost = lost;
         this.term = term;
         this.edit = edit;
         this.unreadable = unreadable;
@@ -101,11 +107,10 @@ final class ExtentCopier {
                 .checked(bytes -> new ObjectReader(bytes).read(extent, offset, readBytes))
                 .exceptionallyComposeAsync(
                         failure -> {
-                            if (Failures.isNoSuchObject(failure)) {
+                            if (Failures.isNoSuchObject(failure) || (lost.contains(object) && Failures.cause(failure) instanceof BucketException)) {
                                 missing.add(object);
                             }
-                            return Failures.isLoss(failure)
-                                    ? completedFuture(readLocally(extent))
+                            return Failures.isLoss(failure) || missing.contains(object) ? completedFuture(readLocally(extent))
                                     : CompletableFuture.failedFuture(failure);
                         },
                         term.bucket.worker());

@@ -145,7 +145,7 @@ final class MapPass {
     private CompletableFuture<Void> rewrite(Set<ObjectUse> chosen) {
         Map<Integer, List<ObjectUse>> byClass =
                 chosen.stream().collect(Collectors.groupingBy(use -> RetentionClasses.ofRetention(use.keptMillis)));
-        return term.forEach(byClass.values(), objects -> new ExtentCopier(term, edit, objects, unreadable).run())
+        return term.forEach(byClass.values(), objects -> new ExtentCopier(term, edit, objects, lost, unreadable).run())
                 .thenRun(() -> {
                     long deadBytes = 0;
                     for (ObjectUse use : uses.values()) {

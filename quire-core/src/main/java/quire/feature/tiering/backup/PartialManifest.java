@@ -27,7 +27,7 @@ import quire.feature.tiering.backup.PieceListing.Listed;
  *
  * @param late the ids of those partitions
  */
-record CarryOver(int journal, PieceListing listing, Manifest.Legacy previous, Set<Long> late) {
+record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previous, Set<Long> late) {
     Manifest applyTo(Manifest draft) {
         Map<PieceKey, SavedPiece> carried = Manifest.byKey(previous.whole().values().stream().filter(this::isLate).toList());
         List<CopyObject> theirCopies = excerpts(previous.saved(), carried::containsKey);
@@ -69,12 +69,9 @@ record CarryOver(int journal, PieceListing listing, Manifest.Legacy previous, Se
     /** A piece that the previous backup had no copies of is cut where its uploads end, or left out if it has been cleaned. */
     private Optional<SavedPiece> withoutCopies(SavedPiece saved) {
         Listed now = Objects.requireNonNull(listing.find(new PieceKey(saved.id(), saved.bornMillis())));
-        if (previous.of(now.key()) != null || PieceIds.isCopy(saved.id())) {
-            return Optional.empty();
-        }
-        boolean isRewritten = saved.piece().lastCopy() != null || Objects.requireNonNull(now.topic()).name().equals(Topic.GROUPS);
-        require(!isRewritten || now.tiered().offset() == 0, saved);
-        return isRewritten ? Optional.empty() : Optional.of(now.upToTieredEnd(journal));
+        boolean isRewritten = saved.piece().lastCopy() != null || PieceIds.isCopy(saved.id()) || Objects.requireNonNull(now.topic()).name().equals(Topic.GROUPS);
+require(!isRewritten || !previous.tieredPartitions().contains(PieceIds.partitionOf(saved.id())), saved);
+return isRewritten || previous.of(now.key()) != null ? Optional.empty() : Optional.of(now.upToTieredEnd(journal));
     }
 
     /** Whether today's map and those extents have each of its offsets just once. */
