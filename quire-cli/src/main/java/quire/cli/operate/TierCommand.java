@@ -76,7 +76,7 @@ public final class TierCommand {
 
     @Command(
             description =
-                    "Read back every retained message that is in the bucket. Exits with 1 if any is missing or damaged.",
+                    "Read back every retained message that is in the bucket, and the latest backups. Exits with 1 if any is missing or damaged.",
             footer = "%nExamples:%n  quire tier verify%n  quire tier verify --quick --journal 12")
     int verify(
             @Option(
@@ -162,7 +162,7 @@ public final class TierCommand {
     @Command(
             name = "take-over",
             description =
-                    "After a restore, delete the old cluster's backups, and from now on its expired and deleted messages too. That cluster can then never run or be restored again.",
+                    "After a restore, delete the old cluster's backups, and from now on its expired and deleted messages too. That cluster can then never run or be restored again. It first waits 90 s for any of its nodes to answer.",
             footer = "%nExample:%n  quire tier take-over")
     void takeOver(@Mixin ClusterApi api, @Mixin Output output) {
         boolean isDone = false;

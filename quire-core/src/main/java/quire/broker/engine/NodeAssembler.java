@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.feature.tiering.bucket.ClusterRoll;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +120,7 @@ final class NodeAssembler {
 
         var backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         var localPieces = new LocalPieces();
-        var bucket = new BucketService(host.bucketHost(), cluster::clusterId, cluster::restoration, host.engine());
+        var bucket = new BucketService(host.bucketHost(), cluster::clusterId, cluster::restoration, () -> ClusterRoll.of(self, cluster, store.journals().stream().map(id -> store.replica(id).state())), host.engine());
         var evicted = new TierReader(bucket, host.engine());
         var detachedReads = new DetachedReads(evicted.resultsBytes());
         var history = new HistoryReader(self, host, localPieces, backlogReads, evicted, cluster, calls);

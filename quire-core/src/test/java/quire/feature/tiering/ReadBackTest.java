@@ -26,7 +26,7 @@ class ReadBackTest {
     private final SimulatedBucket bucket = new SimulatedBucket(random, this::callAndDamage);
     private final BucketService service = new BucketService(
             new BucketHost(bucket, new BucketSettings(1000, 1000, 4000, 500, 1 << 20), Runnable::run, random, () -> 0, () -> new byte[0]),
-            () -> 1, () -> Restoration.NONE, Runnable::run);
+            () -> 1, () -> Restoration.NONE, () -> SimulatedBucket.ALONE, Runnable::run);
 
     private void callAndDamage(Runnable call) {
         call.run();

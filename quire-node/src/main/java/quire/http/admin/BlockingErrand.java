@@ -1,5 +1,7 @@
 package quire.http.admin;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.broker.Broker;
@@ -17,6 +19,9 @@ record BlockingErrand(Broker broker) implements OperatorErrand {
     }
 
     @Override
+public void pause(Duration time) { LockSupport.parkNanos(time.toNanos()); }
+
+@Override
     public AdminResult administer(RestoreStep command) {
         return broker.administer(List.of(command), COMMAND_MILLIS).join().getFirst();
     }

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.model.metadata.JournalRow;
 import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import quire.feature.tiering.read.TierVerifier;
@@ -18,7 +19,7 @@ import quire.spi.JournalPart;
 import quire.spi.NodeContext;
 import quire.spi.PieceView;
 
-/** Backups in one replica. Only a leader has anything to do. */
+/** Backups in one replica. It is nearly always the leader that makes them. */
 public final class BackupPart implements JournalPart {
     private final NodeContext node;
     private final JournalContext journal;
@@ -49,24 +50,27 @@ public final class BackupPart implements JournalPart {
 
     @Override
     public void tick(@Nullable ControlLog log) {
-        if (log == null || !log.isOpen() || node.cluster().audit().routesInDoubt()) {
-            return;
-        }
-        if (ofJournal == null) {
-            ofJournal = new JournalBackups(node, journal, sequence, removals);
-            ofCatalog = journal.id() == 0 ? new CatalogBackups(node, journal::nowMillis) : null;
-        }
-        ofJournal.tick(log);
-        if (ofCatalog != null) {
-            ofCatalog.tick();
-        }
-    }
+        if (node.cluster().audit().routesInDoubt()) { return; }
+if (log != null && log.isOpen()) {
+if (ofJournal == null) { ofJournal = new JournalBackups(node, journal, sequence, removals); }
+ofJournal.tick(log);
+}
+if (!savesCatalog(log)) { ofCatalog = null; return; }
+if (ofCatalog == null) { ofCatalog = new CatalogBackups(node, journal::nowMillis); }
+ofCatalog.tick();
+}
 
-    @Override
-    public void onLeadershipEnded() {
-        ofJournal = null;
-        ofCatalog = null;
-    }
+/** It falls to journal 0's leader, unless that would seal it with another key than the operator has kept. */
+private boolean savesCatalog(@Nullable ControlLog log) {
+JournalRow row = journal.row();
+if (row.id() != 0 || !row.hasLeader()) { return false; }
+int saver = Stream.concat(Stream.of(row.leader()), row.inSync().stream().map(Member::node))
+.filter(node.service(BucketService.class)::hasUsualKey).findFirst().orElse(row.leader());
+return saver == journal.self().node() && (saver != row.leader() || log != null);
+}
+
+@Override
+public void onLeadershipEnded() { ofJournal = null; }
 
     @Override
     public void receive(Member from, JournalMessage message, @Nullable ControlLog log) {

@@ -79,7 +79,7 @@ public final class BackupService implements NodeService {
                         || !catalog.tenants().aclRows().isEmpty()
                         || !catalog.groups().rows().isEmpty())
                 && topology.nodes().values().stream()
-                        .filter(NodeInfo::isRunning)
+                        .filter(each -> each.isRunning() && bucket.hasUsualKey(each.id()))
                         .limit(1)
                         .anyMatch(first -> first.member().equals(node.config().self()));
     }

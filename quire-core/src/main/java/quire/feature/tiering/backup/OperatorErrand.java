@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -14,6 +15,8 @@ public interface OperatorErrand {
     <T> T await(CompletableFuture<T> step);
 
     AdminResult administer(RestoreStep command);
+
+void pause(Duration time);
 
     default void order(RestoreStep command) {
         AdminResult result = administer(command);

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
@@ -71,10 +72,9 @@ public final class Restore {
     public long run() {
         errand.require(errand.await(node.barrier().sync()), "no controller answers");
         Restoration earlier = node.cluster().restoration();
-        RestorePlan checked = RestorePlanner.plan(
-                bucket,
-                errand,
-                new Restoration.Source(ownerOf(bucket.bucket().under(prefix)), prefix),
+        Bucket place = bucket.bucket().under(prefix);
+var source = new Restoration.Source(ownerOf(place), prefix);
+RestorePlan checked = RestorePlanner.plan(bucket, errand, place, source.clusterId(),
                 asOfMillis.isEmpty() && earlier.isUnderWay() ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
         plan = checked;
         errand.require(
@@ -84,8 +84,9 @@ public final class Restore {
                                 Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS)));
 
         SavedCatalog saved = checked.catalog();
+var sources = Stream.concat(Stream.of(source), saved.restoration().sources().stream()).toList();
         errand.order(new RestoreStep.Begin(
-                new Restoration(true, checked.asOfMillis(), checked.sources(), false), checked.journals()));
+                new Restoration(true, checked.asOfMillis(), sources, false), checked.journals()));
         addRows(saved.rows());
         var manifests = List.copyOf(checked.manifests().entrySet());
         errand.forEachJournal(

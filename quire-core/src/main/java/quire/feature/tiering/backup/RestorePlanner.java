@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.spi.Bucket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
@@ -37,7 +38,8 @@ final class RestorePlanner {
 
     private final BucketService bucket;
     private final OperatorErrand errand;
-    private final Restoration.Source source;
+    private final Bucket place;
+private final long clusterId;
     private final OptionalLong asOfMillis;
     private final BackupFolder catalogFolder;
 
@@ -51,34 +53,34 @@ final class RestorePlanner {
     private final SavedTopics topics;
     private final SavedObjects objects;
     private final RemovalSearch removals;
-    private final List<String> missing = new ArrayList<>();
+    private final List<String> unsaved = new ArrayList<>();
     private long completeMillis;
 
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
     static RestorePlan plan(
-            BucketService bucket, OperatorErrand errand, Restoration.Source source, OptionalLong asOfMillis) {
-        return new RestorePlanner(bucket, errand, source, asOfMillis).plan();
+            BucketService bucket, OperatorErrand errand, Bucket place, long clusterId, OptionalLong asOfMillis) {
+        return new RestorePlanner(bucket, errand, place, clusterId, asOfMillis).plan();
     }
 
     private RestorePlanner(
-            BucketService bucket, OperatorErrand errand, Restoration.Source source, OptionalLong asOfMillis) {
+            BucketService bucket, OperatorErrand errand, Bucket place, long clusterId, OptionalLong asOfMillis) {
         this.bucket = bucket;
         this.errand = errand;
-        this.source = source;
+        this.place = place;
+this.clusterId = clusterId;
         this.asOfMillis = asOfMillis;
-        this.catalogFolder = BackupFolder.ofCatalog(bucket, bucket.bucket().under(source.prefix()), source.clusterId());
+        this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
         List<BackupName> listed = errand.await(catalogFolder.list());
         Found<SavedCatalog> chosen = errand.await(catalogFolder.readFirst(eligible(listed), SavedCatalog::read))
                 .orElseThrow(() ->
-                        new IllegalStateException("the prefix '%s' %s".formatted(source.prefix(), lackOf(listed))));
+                        new IllegalStateException("the prefix " + lackOf(listed)));
         this.catalogs = from(chosen.name(), listed);
         this.catalog = chosen.contents();
         this.completeMillis = completeMillisOf(chosen);
         this.topics = new SavedTopics(catalog);
         this.objects = new SavedObjects(
                 bucket,
-                Stream.concat(Stream.of(source), catalog.restoration().sources().stream())
-                        .toList());
+                place, catalog.restoration().sources());
         this.removals = new RemovalSearch(topics, objects);
     }
 
@@ -89,26 +91,23 @@ final class RestorePlanner {
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
         errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
-        removals.result(completeMillis)
-                .forEach((number, cause) -> missing.add(
-                        "%s: %s after that time, or just before it".formatted(topics.nameOf(number), cause.text)));
+        List<String> removed = removals.result(completeMillis).entrySet().stream().map(each -> "%s: %s after that time, or just before it".formatted(topics.nameOf(each.getKey()), each.getValue().text)).toList();
         SortedMap<Integer, BackupName> chosen = new TreeMap<>();
         manifests.forEach((journal, names) -> chosen.put(journal, names.getFirst()));
         long latestMillis = chosen.values().stream()
                 .mapToLong(BackupName::wallMillis)
                 .reduce(catalogs.getFirst().wallMillis(), Math::max);
         return new RestorePlan(
-                objects.sources(),
                 catalog,
                 journals,
                 chosen,
                 asOfMillis.orElse(latestMillis),
                 completeMillis,
-                missing.stream().distinct().toList());
+                List.copyOf(unsaved), removed);
     }
 
     private BackupFolder folderOf(int journal) {
-        return BackupFolder.ofJournal(bucket, bucket.bucket().under(source.prefix()), source.clusterId(), journal);
+        return BackupFolder.ofJournal(bucket, place, clusterId, journal);
     }
 
     private Optional<Found<SavedCatalog>> readCatalog(BackupName name) {
@@ -198,7 +197,7 @@ final class RestorePlanner {
         }
         Map<Long, ObjectName> examples = new TreeMap<>();
         checked.lost.forEach((object, numbers) -> numbers.forEach(number -> examples.putIfAbsent(number, object)));
-        examples.forEach((number, object) -> missing.add("%s: the bucket has lost objects with its messages, such as %s"
+        examples.forEach((number, object) -> unsaved.add("%s: the bucket has lost objects with its messages, such as %s"
                 .formatted(topics.nameOf(number), object)));
     }
 
@@ -222,7 +221,7 @@ final class RestorePlanner {
                 .map(Topic::name)
                 .sorted()
                 .toList();
-        missing.add("journal %d %s; it held the partitions that had moved there, and some of %d topics%s"
+        unsaved.add("journal %d %s; it held the partitions that had moved there, and some of %d topics%s"
                 .formatted(
                         journal,
                         lack,

@@ -29,18 +29,14 @@ import quire.spi.Bucket;
 /**
  * Reads about the objects that manifests name, without a journal. Its futures complete on any thread.
  *
- * @param sources the cluster that wrote the manifests, and its predecessors
+ * @param place the prefix of the cluster that wrote the manifests
+ * @param sources its predecessors
  */
-record SavedObjects(BucketService service, List<Restoration.Source> sources) {
+record SavedObjects(BucketService service, Bucket place, List<Restoration.Source> sources) {
     private static final int PAGE_ROWS = 4096;
 
     private Bucket holderOf(ObjectName object) {
-        return service.bucket()
-                .under(sources.stream()
-                        .filter(source -> source.clusterId() == object.clusterId())
-                        .findFirst()
-                        .orElse(sources.getFirst())
-                        .prefix());
+        return sources.stream().filter(source -> source.clusterId() == object.clusterId()).findFirst().map(source -> service.bucket().under(source.prefix())).orElse(place);
     }
 
     /** One at a time. A run of the map that is lost is passed over, since a restored journal makes its map anew from the objects. */

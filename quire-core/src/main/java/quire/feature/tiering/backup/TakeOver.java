@@ -1,5 +1,9 @@
 package quire.feature.tiering.backup;
 
+import java.util.Collections;
+import java.time.Duration;
+import quire.feature.tiering.bucket.NodeMarks;
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,14 +17,24 @@ import quire.spi.Bucket;
 import quire.spi.NodeContext;
 
 /**
- * Makes a restored cluster's predecessors' objects its own, so that its passes delete and erase those too. It marks their prefixes,
+ * Makes a restored cluster's predecessors' objects its own, so that its passes delete and erase those too. It shows that they have stopped, marks their prefixes,
  * deletes their backups, and only then tells the controller. So one that stops short can be begun again on any node.
  */
 record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
     /** A cluster that has clients saves its catalog at every turn, since that records how far its journals have got. */
     private static final int MISSED_BACKUPS = 3;
 
-    /** How many more are looked for. A new journal's first backup comes minutes before its first object, unless that fails. */
+    /** An idle cluster makes no backups, so its nodes are asked too, and have so many turns to answer. */
+private static final int MISSED_CHECKS = 3;
+
+private static final long LEAST_PROBE_MILLIS = 5000;
+
+/** An older probe is left from a take-over that was given up. */
+private static final long STALE_PROBE_MILLIS = 600_000;
+
+private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
+
+/** How many more are looked for. A new journal's first backup comes minutes before its first object, unless that fails. */
     private static final int JOURNALS_WITHOUT_A_BACKUP = 16;
 
     private static final Pattern JOURNAL_IN_KEY = Pattern.compile("/([0-9]{1,6})/");
@@ -36,12 +50,20 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
             return true;
         }
         List<Restoration.Source> unmarked = restoration.sources().stream()
-                .filter(source -> !isMarked(source, restoration))
+                // A prefix that has been deleted may be another cluster's by now, or this one's.
+.filter(source -> errand.await(PrefixOwner.isMarkedBy(under(source), source.clusterId())))
+.filter(source -> !isMarked(source, restoration))
                 .toList();
         if (!unmarked.isEmpty()) {
             unmarked.forEach(this::requireSilent);
             requireOwnBackups();
-            unmarked.forEach(source -> errand.await(
+long waitMillis = unmarked.stream().mapToLong(this::probe).max().orElseThrow();
+if (waitMillis > 0) {
+errand.pause(Collections.min(List.of(Duration.ofMillis(waitMillis), LONGEST_PAUSE)));
+return false;
+}
+requireRestorable(restoration);
+unmarked.forEach(source -> errand.await(
                     PrefixOwner.inherit(under(source), node.cluster().clusterId())));
         }
         if (restoration.sources().stream().anyMatch(this::deleteSomeBackups)) {
@@ -82,7 +104,32 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
                         .formatted(source.prefix(), silentMillis / 1000, neededMillis / 1000));
     }
 
-    private void requireOwnBackups() {
+    /** Asks the cluster's nodes whether any still runs, and returns for how much longer they may answer. */
+private long probe(Restoration.Source source) {
+var marks = new NodeMarks(under(source), source.clusterId());
+long self = node.cluster().clusterId();
+long patienceMillis = Math.max(LEAST_PROBE_MILLIS, MISSED_CHECKS * NodeMarks.checkMillis(bucket.settings()));
+long nowMillis = bucket.bucketWallMillis();
+for (NodeMarks.Probe probe : errand.await(marks.list()).probes()) {
+if (!probe.heir().equals(PrefixOwner.nameOf(self))) { continue; }
+long ageMillis = nowMillis - probe.askedMillis();
+if (!probe.isAnswered() && Math.abs(ageMillis) < STALE_PROBE_MILLIS) { return patienceMillis - ageMillis; }
+errand.await(marks.withdraw(probe));
+errand.require(!probe.isAnswered() || ageMillis >= STALE_PROBE_MILLIS,
+"the cluster of the prefix '%s' is still running; stop all its nodes for good, and try again".formatted(source.prefix()));
+}
+errand.await(marks.ask(self, nowMillis));
+return patienceMillis;
+}
+
+/** The old backups are about to go, so this cluster's own must be able to take their place. */
+private void requireRestorable(Restoration restoration) {
+RestorePlan own = RestorePlanner.plan(bucket, errand, bucket.bucket(), node.cluster().clusterId(), OptionalLong.empty());
+errand.require(own.catalog().restoration().sources().equals(restoration.sources()), "this cluster's catalog hasn't been backed up since the restore; see `quire tier status`");
+errand.require(own.unsaved().isEmpty(), "this cluster's own backups aren't whole yet: " + String.join("; ", own.unsaved()));
+}
+
+private void requireOwnBackups() {
         long self = node.cluster().clusterId();
         String missing = "%s has no backup under this cluster's own prefix yet; see `quire tier status`";
         errand.require(
@@ -113,7 +160,7 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
                 .map(folder -> firstKeys(source, folder))
                 .filter(keys -> !keys.isEmpty())
                 .findFirst()
-                .orElse(backups);
+                .orElseGet(() -> backups.isEmpty() ? firstKeys(source, new NodeMarks(under(source), source.clusterId()).folder()) : backups);
         if (!doomed.isEmpty()) {
             errand.await(under(source).delete(doomed));
         }

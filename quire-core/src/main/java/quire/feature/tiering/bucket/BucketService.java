@@ -28,33 +28,32 @@ import quire.spi.NodeService;
  * complete on any thread, so come back through {@code NodeContext.engine()}.
  */
 public final class BucketService implements NodeService {
-    private static final Logger LOG = LoggerFactory.getLogger(BucketService.class);
+    
     private static final int READS_OF_DAMAGE = 3;
-    private static final int CLAIM_EVERY_TICKS = Ticks.ofMillis(2000);
+    
 
     private record Connection(BucketHost host, RetryingBucket bucket) {}
 
     private final @Nullable Connection connection;
     private final LongSupplier clusterId;
     private final Supplier<Restoration> restoration;
-    private final Executor engine;
+    private final Supplier<ClusterRoll> roll;
+private final PrefixClaim claim;
     private final BucketTraffic traffic = new BucketTraffic();
     private final RefusedDeletions refusedDeletions = new RefusedDeletions();
 private long ticks;
-private volatile boolean ownsPrefix;
-    private volatile @Nullable String claimFailure;
-    private boolean isClaiming;
-    private int ticksUntilClaim;
+
 
     /** @param clusterId gives 0 until it is known */
     public BucketService(
-            @Nullable BucketHost host, LongSupplier clusterId, Supplier<Restoration> restoration, Executor engine) {
+            @Nullable BucketHost host, LongSupplier clusterId, Supplier<Restoration> restoration, Supplier<ClusterRoll> roll, Executor engine) {
         this.restoration = restoration;
         this.connection = host == null
                 ? null
                 : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration));
         this.clusterId = clusterId;
-        this.engine = engine;
+        this.roll = roll;
+this.claim = new PrefixClaim(this, engine);
     }
 
     /** Whether this node was given a bucket. If not, the methods that need one throw a {@link BucketException} that says so. */
@@ -64,8 +63,10 @@ private volatile boolean ownsPrefix;
 
     /** Whether the prefix has been shown to be this cluster's since the node started. Nothing is written or deleted before, or during a restore. */
     public boolean mayWrite() {
-        return ownsPrefix && !restoration.get().isUnderWay();
-    }
+        return claim.isHeld() && !restoration.get().isUnderWay(); }
+
+/** Whether that node's bucket.key is the one that most nodes have. */
+public boolean hasUsualKey(int node) { return claim.hasUsualKey(node); }
 
     /** Fails unless the bucket answers just now, and no restored cluster has taken the prefix over. */
 public CompletableFuture<Void> confirmUsable() { return PrefixOwner.requireNoHeir(bucket()); }
@@ -113,7 +114,10 @@ public BucketSettings settings() {
         return wallMillis() + Math.min(0, connection().host().bucket().clockAheadMillis());
     }
 
-    /** Neither of them reads more. */
+    /** By the bucket's clock, on which all nodes agree. */
+public long bucketWallMillis() { return wallMillis() + connection().host().bucket().clockAheadMillis(); }
+
+/** Neither this node's clock nor the bucket's reads more. */
     public long latestWallMillis() {
         return wallMillis() + Math.max(0, connection().host().bucket().clockAheadMillis());
     }
@@ -133,7 +137,7 @@ public BucketSettings settings() {
 
     /** What is wrong with the bucket just now, if anything. */
     public Optional<String> trouble() {
-        return Optional.ofNullable(claimFailure).or(traffic::trouble);
+        return claim.failure().or(traffic::trouble);
     }
 
     private Connection connection() {
@@ -151,41 +155,14 @@ public BucketSettings settings() {
         traffic.tick();
         connection.bucket().tick();
 if (++ticks % Math.ceilDiv(settings().uploadMillis(), Ticks.MILLIS) == 0 && mayWrite()) { refusedDeletions.retrySome(bucket()); }
-        if (!ownsPrefix && !isClaiming && --ticksUntilClaim < 0) {
-            claim(clusterId.getAsLong());
-        }
-    }
+        claim.tick(clusterId.getAsLong(), roll);
+}
 
-    /** Before the node has found its cluster it can only look, but that shows a wrong endpoint or login. */
-    private void claim(long cluster) {
-        isClaiming = true;
-        CompletableFuture<?> answer =
-                cluster == 0 ? PrefixOwner.owners(bucket()) : PrefixOwner.claim(bucket(), cluster);
-        var _ = answer.whenCompleteAsync(
-                (_, failure) -> {
-                    String why = failure == null ? null : Failures.describe(failure);
-                    if (why != null && claimFailure == null) {
-                        LOG.error(
-                                "Nothing is uploaded until the bucket can be used; check the bucket.* settings: {}",
-                                why);
-                    }
-                    claimFailure = why;
-                    ownsPrefix = failure == null && cluster != 0;
-                    isClaiming = false;
-                    ticksUntilClaim = CLAIM_EVERY_TICKS;
-                },
-                engine);
-    }
-
-    @Override
-    public void onMetadata() {
-        if (claimFailure == null) {
-            ticksUntilClaim = 0;
-        }
-    }
+@Override
+public void onMetadata() { claim.onMetadata(); }
 
     @Override
     public List<String> warnings() {
-        return Stream.concat(trouble().map(why -> "can't use the bucket: " + why).stream(), refusedDeletions.warning().stream()).toList();
+        return Stream.of(trouble().map(why -> "can't use the bucket: " + why), refusedDeletions.warning(), claim.keyWarning()).flatMap(Optional::stream).toList();
     }
 }

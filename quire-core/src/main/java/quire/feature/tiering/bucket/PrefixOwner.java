@@ -1,5 +1,7 @@
 package quire.feature.tiering.bucket;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
@@ -20,17 +22,9 @@ public final class PrefixOwner {
 
     /** Lists, writes and reads, so it also shows that the login may do those. */
     public static CompletableFuture<Void> claim(Bucket bucket, long clusterId) {
-        String self = nameOf(clusterId);
-        String key = FOLDER + self;
+        String key = keyOf(clusterId);
         ByteBuffer mark = US_ASCII.encode("A Quire cluster keeps its old messages under this prefix.\n");
-        return requireNoHeir(bucket).thenCompose(_ -> owners(bucket))
-                .thenCompose(owners -> {
-                    if (!owners.isEmpty() && !owners.contains(self)) {
-                        throw misconfigured(
-                                "the prefix belongs to cluster " + owners.getFirst() + "; give each cluster its own");
-                    }
-                    return bucket.put(key, List.of(mark.duplicate()));
-                })
+        return requireNoHeir(bucket).thenCompose(_ -> isClaimedBy(bucket, clusterId)).thenCompose(_ -> bucket.put(key, List.of(mark.duplicate())))
                 .thenCompose(_ -> bucket.get(key, 0, mark.remaining()))
                 .thenAccept(read -> {
                     if (!read.equals(mark)) {
@@ -39,7 +33,24 @@ public final class PrefixOwner {
                 });
     }
 
-    static CompletableFuture<Void> requireNoHeir(Bucket bucket) {
+    /** It fails if the prefix is another cluster's. */
+static CompletableFuture<Boolean> isClaimedBy(Bucket bucket, long clusterId) {
+return owners(bucket).thenCombine(isMarkedBy(bucket, clusterId), (owners, isMarked) -> {
+if (!isMarked && !owners.isEmpty() && !owners.contains(nameOf(clusterId))) {
+throw misconfigured("the prefix belongs to cluster " + owners.getFirst() + "; give each cluster its own");
+}
+return isMarked;
+});
+}
+
+/** It asks for the mark by name, since a listing may leave it out. */
+public static CompletableFuture<Boolean> isMarkedBy(Bucket bucket, long clusterId) {
+return bucket.get(keyOf(clusterId), 0, 1).thenApply(_ -> true).exceptionallyCompose(failure -> Failures.isNoSuchObject(failure) ? completedFuture(false) : failedFuture(failure));
+}
+
+static String keyOf(long clusterId) { return FOLDER + nameOf(clusterId); }
+
+static CompletableFuture<Void> requireNoHeir(Bucket bucket) {
 return heirs(bucket).thenAccept(heirs -> {
 if (!heirs.isEmpty()) { throw misconfigured("the prefix has been taken over by cluster " + heirs.getFirst() + ", which was restored from it"); }
 });
@@ -66,14 +77,14 @@ if (!heirs.isEmpty()) { throw misconfigured("the prefix has been taken over by c
         return "%016x".formatted(clusterId);
     }
 
-    private static CompletableFuture<List<String>> marks(Bucket bucket, String folder) {
+    static CompletableFuture<List<String>> marks(Bucket bucket, String folder) {
         return bucket.list(folder, "")
                 .thenApply(marks -> marks.stream()
                         .map(mark -> mark.key().substring(folder.length()))
                         .toList());
     }
 
-    private static BucketException misconfigured(String message) {
+    static BucketException misconfigured(String message) {
         return new BucketException(BucketException.Reason.MISCONFIGURED, message);
     }
 }

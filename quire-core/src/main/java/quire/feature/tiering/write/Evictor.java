@@ -143,7 +143,7 @@ private long lastRoundMillis;
                             round.lost().forEach(damage::onCheckFailed);
 countRefusals(round.refused());
                             List<Payload.Eviction> evictions = round.evictions();
-                            isCutShort = round.isCutShort() && !evictions.isEmpty();
+                            isCutShort = (round.isCutShort() && !evictions.isEmpty()) || refusals.values().stream().anyMatch(count -> count < REFUSALS_OF_A_LOST_OBJECT);
                             return commit(evictions);
                         },
                         term.engine);

@@ -33,7 +33,7 @@ class BucketServiceTest {
                     () -> 0,
                     () -> new byte[0]),
             () -> clusterId,
-            () -> Restoration.NONE,
+            () -> Restoration.NONE, () -> SimulatedBucket.ALONE,
             Runnable::run);
 
     private void run(int ticks) {

@@ -83,7 +83,7 @@ final class LoneLeader {
         var connection = new BucketService(
                 new BucketHost(bucket, settings, tasks::add, new SplittableRandom(2), () -> 0, () -> new byte[0]),
                 cluster::clusterId,
-                cluster::restoration,
+                cluster::restoration, () -> SimulatedBucket.ALONE,
                 tasks::add);
         var barrier = new ReadBarrier(0, cluster, tasks::add, () -> completedFuture(true), () -> true);
         var row = new JournalRow(
@@ -283,7 +283,7 @@ final class LoneLeader {
     /** In all objects, retired or not. It leaves out the formats' own bytes, which tiny batches would exaggerate. */
     long batchBytesInTheBucket() {
         return bucket.objects().entrySet().stream()
-                .filter(object -> !object.getKey().startsWith("owner/"))
+                .filter(object -> !object.getKey().matches("(owner|nodes)/.*"))
                 .mapToLong(object -> batchBytesByObject.computeIfAbsent(
                         object.getKey(),
                         key -> await(new ObjectReader(bucket)

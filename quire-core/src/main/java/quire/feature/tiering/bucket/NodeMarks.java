@@ -1,0 +1,100 @@
+package quire.feature.tiering.bucket;
+
+import quire.spi.Bucket;
+import quire.spi.BucketSettings;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+/**
+ * The keys by which one cluster's nodes show each other, and a restored cluster, that they use a prefix. Their names say all.
+ *
+ * <pre>
+ * nodes/CLUSTER/node-ID-FINGERPRINT   this node has this bucket and prefix, and a bucket.key with that fingerprint
+ * nodes/CLUSTER/probe-HEIR-MILLIS     a restored cluster asks whether any node still runs
+ * nodes/CLUSTER/probe-HEIR-MILLIS-alive   one does
+ * </pre>
+ */
+public record NodeMarks(Bucket bucket, long clusterId) {
+    private static final Pattern NODE = Pattern.compile("node-([0-9]{1,10})-([0-9a-f]+)");
+    private static final Pattern PROBE = Pattern.compile("probe-([0-9a-f]{16})-([0-9]{1,18})");
+    private static final String ALIVE = "-alive";
+
+    /** @param askedMillis by the bucket's clock */
+    public record Probe(String name, String heir, long askedMillis, boolean isAnswered) {}
+
+    public record Listing(List<String> names) {
+        /** By node. */
+        Map<Integer, String> fingerprints() {
+            return matching(NODE).collect(Collectors.toMap(mark -> (int) Long.parseLong(mark.group(1)), mark -> mark.group(2), (first, _) -> first));
+        }
+
+        List<String> marksOf(int node) {
+            return names.stream().filter(name -> name.startsWith(nameOf(node, ""))).toList();
+        }
+
+        public List<Probe> probes() {
+            return matching(PROBE).map(probe -> new Probe(probe.group(), probe.group(1), Long.parseLong(probe.group(2)), names.contains(probe.group() + ALIVE))).toList();
+        }
+
+        private Stream<Matcher> matching(Pattern pattern) {
+            return names.stream().map(pattern::matcher).filter(Matcher::matches);
+        }
+    }
+
+    /** How often each node looks: half a minute, by default. */
+    public static long checkMillis(BucketSettings settings) {
+        return Math.clamp(settings.uploadMillis(), 1000, 30_000);
+    }
+
+    public String folder() {
+        return "nodes/" + PrefixOwner.nameOf(clusterId) + "/";
+    }
+
+    static String nameOf(int node, String fingerprint) {
+        return "node-" + node + "-" + fingerprint;
+    }
+
+    /** It tells no more of the secret than a backup that is sealed with it does. */
+    String fingerprintOf(byte[] secret) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(US_ASCII.encode(folder()));
+            return HexFormat.of().formatHex(digest.digest(secret), 0, Long.BYTES);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
+    }
+
+    public CompletableFuture<Listing> list() {
+        return PrefixOwner.marks(bucket, folder()).thenApply(Listing::new);
+    }
+
+    CompletableFuture<Void> put(String name) {
+        return bucket.put(folder() + name, List.of(US_ASCII.encode("A mark of a Quire node.\n")));
+    }
+
+    List<String> keysOf(List<String> names) {
+        return names.stream().map(folder()::concat).toList();
+    }
+
+    public CompletableFuture<Void> ask(long heirId, long nowMillis) {
+        return put("probe-" + PrefixOwner.nameOf(heirId) + "-" + nowMillis);
+    }
+
+    CompletableFuture<Void> answerAll(Listing listing) {
+        return CompletableFuture.allOf(listing.probes().stream().filter(probe -> !probe.isAnswered)
+                .map(probe -> put(probe.name + ALIVE)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    public CompletableFuture<Void> withdraw(Probe probe) {
+        return bucket.delete(keysOf(List.of(probe.name, probe.name + ALIVE)));
+    }
+}

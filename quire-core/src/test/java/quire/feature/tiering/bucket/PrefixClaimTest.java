@@ -1,0 +1,95 @@
+package quire.feature.tiering.bucket;
+
+import quire.spi.BucketHost;
+import quire.spi.BucketSettings;
+import java.util.stream.IntStream;
+import java.util.Map;
+import quire.model.metadata.Restoration;
+import java.util.Set;
+import quire.feature.tiering.SimulatedBucket;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Three nodes of one cluster, whose settings may differ. */
+class PrefixClaimTest {
+    private static final long CLUSTER = 7;
+    private static final Set<Integer> NODES = Set.of(1, 2, 3);
+
+    private final SimulatedBucket store = new SimulatedBucket(new SplittableRandom(1), Runnable::run);
+    private final Map<Integer, BucketService> running = new TreeMap<>();
+    private boolean hasUploads;
+
+    private BucketService start(int node, String prefix, int key) {
+        var host = new BucketHost(store.under(prefix), new BucketSettings(1000, 1000, 1 << 20, 1 << 10, 1 << 20), Runnable::run,
+                new SplittableRandom(2), () -> 0, () -> new byte[] {(byte) key});
+        var service = new BucketService(host, () -> CLUSTER, () -> Restoration.NONE, () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads), Runnable::run);
+        running.put(node, service);
+        run();
+        return service;
+    }
+
+    private void startAll() {
+        IntStream.rangeClosed(1, 3).forEach(node -> start(node, "production/", 1));
+        assertThat(running.values()).allMatch(node -> node.mayWrite() && node.warnings().isEmpty());
+    }
+
+    private void run() {
+        IntStream.range(0, 200).forEach(_ -> running.values().forEach(BucketService::tick));
+    }
+
+    @Test
+    void aNodeWithAMistypedPrefixWritesNothingAndSaysWhyEvenIfItStartsFirst() {
+        BucketService odd = start(1, "prodution/", 1);
+        start(2, "production/", 1);
+
+        assertThat(start(3, "production/", 1).mayWrite()).isTrue();
+        assertThat(odd.mayWrite()).isFalse();
+        assertThat(odd.warnings()).singleElement().asString().contains("only nodes [1] use this bucket and prefix");
+        assertThat(start(1, "production/", 1).mayWrite()).isTrue();
+    }
+
+    @Test
+    void aPrefixThatOneNodeClaimedUnderAnEarlierReleaseIsNotTheClusters() {
+        PrefixOwner.claim(store.under("prodution/"), CLUSTER).join();
+
+        assertThat(start(1, "prodution/", 1).mayWrite()).isFalse();
+    }
+
+    @Test
+    void aClusterThatHasUploadedDoesNotMoveToAnEmptyPrefixEvenIfEveryNodeIsGivenIt() {
+        startAll();
+        hasUploads = true;
+
+        NODES.forEach(node -> start(node, "prodution/", 1));
+
+        assertThat(running.values()).allMatch(node -> !node.mayWrite() && node.warnings().toString().contains("under another prefix"));
+    }
+
+    @Test
+    void aRunningClusterAnswersAProbeAndNoticesATakeOver() {
+        startAll();
+        var marks = new NodeMarks(store.under("production/"), CLUSTER);
+
+        marks.ask(8, 1).join();
+        run();
+        assertThat(marks.list().join().probes()).singleElement().matches(NodeMarks.Probe::isAnswered);
+
+        PrefixOwner.inherit(marks.bucket(), 8).join();
+        assertThat(running.values()).allMatch(node -> node.confirmUsable().isCompletedExceptionally());
+        run();
+        assertThat(running.values()).allMatch(node -> !node.mayWrite() && node.warnings().toString().contains("taken over"));
+    }
+
+    @Test
+    void aNodeWithAnotherKeyIsNamedUntilMostNodesHaveThatKey() {
+        startAll();
+
+        BucketService first = start(1, "production/", 2);
+        assertThat(first.warnings()).singleElement().asString().contains("another bucket.key");
+        assertThat(running.values()).allMatch(node -> !node.hasUsualKey(1) && node.hasUsualKey(2));
+
+        start(2, "production/", 2);
+        assertThat(running.values()).allMatch(node -> node.hasUsualKey(1) && !node.hasUsualKey(3));
+    }
+}

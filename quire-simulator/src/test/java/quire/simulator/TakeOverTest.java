@@ -1,0 +1,55 @@
+package quire.simulator;
+
+import quire.spi.BucketSettings;
+import java.util.OptionalLong;
+import quire.feature.tiering.bucket.PrefixOwner;
+import org.junit.jupiter.api.Test;
+import java.util.function.UnaryOperator;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.time.Duration.ofSeconds;
+/** Which prefixes `quire tier take-over` may touch. */
+class TakeOverTest {
+    private final SimulatedCluster first = SimulatedCluster.withNodes(3).bucket(new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 12_000)).start();
+
+    TakeOverTest() {
+        first.createPartition("shop.orders");
+        first.runFor(ofSeconds(20));
+    }
+
+    private static SimulatedCluster restore(SimulatedCluster old) {
+        SimulatedCluster restored = Remains.of(old).restore(-old.blueprint.clusterId, OptionalLong.empty(), UnaryOperator.identity()).cluster();
+        restored.runFor(ofSeconds(3));
+        return restored;
+    }
+
+    @Test
+    void anEarlierPrefixThatHasBeenDeletedAndUsedAgainIsLeftAlone() {
+        String prefix = Remains.of(first).prefix();
+        SimulatedCluster second = restore(first);
+        Remains.takeOver(second);
+        second.bucket().objects().keySet().removeIf(key -> key.startsWith(prefix));
+        second.await(PrefixOwner.claim(second.bucket().under(prefix), 77));
+        SimulatedCluster third = restore(second);
+
+        Remains.takeOver(third);
+
+        assertThat(third.bucket().objects().keySet()).filteredOn(key -> key.startsWith(prefix)).containsExactly(prefix + "owner/" + PrefixOwner.nameOf(77));
+    }
+
+    @Test
+    void anIdleClusterThatStillRunsIsNotTakenOver() {
+        String prefix = Remains.of(first).prefix();
+        SimulatedCluster trial = restore(first);
+        // Each has a simulation of its own, so the question and its answer are carried across.
+        trial.bucket().beforeChanging(key -> {
+            if (key.startsWith(prefix + "nodes/") && first.bucket().objects().putIfAbsent(key.substring(prefix.length()), new byte[1]) == null) {
+                first.runFor(ofSeconds(2));
+                trial.bucket().objects().putAll(Remains.of(first).objects());
+            }
+        });
+
+        assertThatThrownBy(() -> Remains.takeOver(trial)).hasMessageContaining("is still running");
+        assertThat(trial.bucket().objects().keySet()).noneMatch(key -> key.contains("heir/") || key.contains("probe"));
+    }
+}
