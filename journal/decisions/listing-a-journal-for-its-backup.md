@@ -19,4 +19,4 @@ One turn still copies the references to the journal's pieces.
 ## What backups cost in the bucket
 Backups hold each retired object for half a day more. With retentions of two and seven days in one quiet journal, the bucket held 1.34 times its live bytes.
 We guessed that rewriting half-dead objects was the cause, and gave retentions of up to five days a class of their own. Alone, that left it at 1.345.
-Each merge also retires a copy. Merging only what is kept for six days or more, with the new class, gives 1.25. The price is that a sparse backlog of five days has up to 1,440 extents instead of about 90.
+Each merge also retires a copy. Merging only what is kept for six days or more, with the new class, gives 1.25. That change is not in the product. Its price is that a sparse backlog of five days has up to 1,440 extents instead of about 90.

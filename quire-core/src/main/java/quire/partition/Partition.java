@@ -1,5 +1,6 @@
 package quire.partition;
 
+import java.util.OptionalInt;
 import java.util.List;
 import quire.model.OffsetGaps;
 import quire.model.Piece;
@@ -19,6 +20,8 @@ public final class Partition implements PieceView {
     /** How many numbers it takes in a checkpoint. */
     static final int WORDS = 9;
 
+private static final int UNKNOWN_EPOCH = -1;
+
     private final long id;
     private volatile long bornMillis;
     private volatile long startOffset;
@@ -26,6 +29,7 @@ public final class Partition implements PieceView {
     private volatile long evictedOffset;
     private volatile int startEpoch;
     private volatile int lastEpoch;
+private volatile int lastEvictedEpoch = UNKNOWN_EPOCH;
     private volatile Piece piece = Piece.FIRST;
     private long maxTimestamp = Long.MIN_VALUE;
     private long bytesBeforeStart;
@@ -234,9 +238,17 @@ public final class Partition implements PieceView {
     void evict(long localStart, long bytesBefore) {
         if (localStart > localStart() && localStart <= nextOffset) {
             bytesBeforeEvicted = bytesBefore;
-            evictedOffset = localStart;
-        }
-    }
+            lastEvictedEpoch = UNKNOWN_EPOCH;
+evictedOffset = localStart;
+lastEvictedEpoch = localStart == nextOffset || startEpoch == lastEpoch ? lastEpoch : UNKNOWN_EPOCH;
+} }
+
+/** The leader epoch of the message before that offset, if evictions end there and this is known without the bucket. Any thread may ask. */
+public OptionalInt evictedEpochBefore(long offset) {
+long evicted = evictedOffset;
+int epoch = lastEvictedEpoch;
+return evicted == offset && evictedOffset == offset && epoch != UNKNOWN_EPOCH ? OptionalInt.of(epoch) : OptionalInt.empty();
+}
 
     /** False from when such a size limit was applied until it grows. Its oldest batch may keep it over the limit. */
     public boolean isWorthTrimmingTo(long limit) {

@@ -87,6 +87,25 @@ assertThat(objects()).doesNotContain(damaged);
 assertThat(orders.consumeAll()).isEqualTo(texts);
 }
 
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(boolean wasItsLastMessageEvicted) {
+orders.fill(20);
+awaitEvicted();
+int read = 20 + orders.fill(wasItsLastMessageEvicted ? 0 : 5).size();
+int epoch = orders.route().clientEpoch(orders.row().epoch());
+bucket.inject(Fault.UNAVAILABLE, 1);
+restartAll();
+orders.fill(5);
+
+assertThat(cluster.await(orders.epochEndVia(orders.leader(), epoch)).offset()).isEqualTo(read);
+}
+
+private void restartAll() {
+orders.replicas().forEach(SimulatedNode::restart);
+cluster.runFor(ofSeconds(10));
+}
+
 @Test
     void aBucketThatIsEmptiedLosesNothingThatIsStillLocal() {
         List<String> texts = orders.fill(100);

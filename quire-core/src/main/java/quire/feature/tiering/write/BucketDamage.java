@@ -71,9 +71,7 @@ final class BucketDamage {
         mapFailures = 0;
     }
 
-    boolean isAnyKnown() {
-        return mapFailures > 0 || !toUploadAgain.isEmpty() || !unreadable.isEmpty();
-    }
+    
 
     List<String> warnings() {
         List<String> warnings = new ArrayList<>();

@@ -43,6 +43,10 @@ private final LeaderTerm term;
 private long lastRoundMillis;
     private boolean isCutShort;
 
+/** The last round stopped at objects that are being uploaded again. */
+private boolean awaitsMending;
+
+
     /** No extent that is still local ends earlier. A new leader assumes the worst. */
     private long oldestLocalMillis;
 
@@ -112,9 +116,10 @@ private long lastRoundMillis;
         if (evictableBytes() > 0
                 && oldestLocalMillis <= now - keptMillis
                 && job.isReady()
-                && (isCutShort || now - lastRoundMillis >= pauseMillis)) {
+                && (isCutShort || (awaitsMending && damage.toUploadAgain().isEmpty()) || now - lastRoundMillis >= pauseMillis)) {
             isCutShort = false;
-            job.start(() -> evict(now - keptMillis));
+            awaitsMending = false;
+job.start(() -> evict(now - keptMillis));
         }
     }
 
@@ -142,6 +147,7 @@ private long lastRoundMillis;
                                     Math.min(Math.min(lastRoundMillis, oldestNewMillis), round.oldestLeftMillis());
                             round.lost().forEach(damage::onCheckFailed);
 countRefusals(round.refused());
+awaitsMending = !damage.unreadable().containsAll(damage.toUploadAgain());
                             List<Payload.Eviction> evictions = round.evictions();
                             isCutShort = (round.isCutShort() && !evictions.isEmpty()) || refusals.values().stream().anyMatch(count -> count < REFUSALS_OF_A_LOST_OBJECT);
                             return commit(evictions);
