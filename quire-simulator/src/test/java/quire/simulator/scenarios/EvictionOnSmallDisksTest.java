@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.util.Collections;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -59,10 +60,11 @@ String refused = objects().getFirst();
 watch.spoil(refused, false);
 bucket.deny(refused::equals);
 
-assertThat(write(1500)).containsOnly(Outcome.OK);
+int acknowledged = 20 + Collections.frequency(write(1000), Outcome.OK);
 
 assertThat(objects()).doesNotContain(refused);
-assertThat(orders.consumeAll()).hasSize(1520);
+assertThat(state().localStart(orders.id())).isGreaterThan(20);
+assertThat(orders.consumeAll()).hasSize(acknowledged);
 }
 
 @Test

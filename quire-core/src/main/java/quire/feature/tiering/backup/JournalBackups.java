@@ -268,7 +268,7 @@ WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
                     return folder.write(name, manifest::write).thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy()));
                 }, bucket.worker())
                 .whenCompleteAsync((written, _) -> {
-                    if (lateCopies.update(missing, copier) || copier.hasMore()) {
+                    if (lateCopies.update(missing, copier.late()) || copier.hasMore()) {
                         rhythm.hurry();
                     }
                     if (written != null) {

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import org.jspecify.annotations.Nullable;
 import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
@@ -11,24 +12,21 @@ import quire.feature.tiering.backup.ManifestDraft.Uncopied;
  * waits for as long as the copying gains on the partition's writers. It belongs to the engine thread.
  */
 final class LateCopies {
-    private record Late(long missingBytes, boolean isGaining) {}
+    private record Late(long generation, long missingBytes, boolean isGaining) {}
 
     private Map<Long, Late> byPartition = Map.of();
 
     /** Returns whether any is newly late. */
-    boolean update(List<Uncopied> missing, PieceCopier copier) {
-        Set<Long> late = copier.late();
+    boolean update(List<Uncopied> missing, Set<Long> late) {
         Map<Long, Late> before = byPartition;
-        byPartition = missing.stream().filter(each -> late.contains(each.partitionId())).collect(Collectors.toMap(Uncopied::partitionId, each -> {
-            // One that was overtaken begins again.
-            long bytes = copier.givenUp.contains(each.partitionId()) ? Long.MAX_VALUE : each.bytes();
-            return new Late(bytes, !(before.get(each.partitionId()) instanceof Late last) || bytes < last.missingBytes
-                    || (bytes == Long.MAX_VALUE && last.missingBytes < Long.MAX_VALUE));
-        }));
+        byPartition = missing.stream().filter(each -> late.contains(each.partitionId())).collect(Collectors.toMap(Uncopied::partitionId, each -> new Late(each.generation(), each.bytes(), isGaining(each, before.get(each.partitionId())))));
         return !before.keySet().containsAll(late);
     }
 
-    boolean isEmpty() {
+    /** A cleaning that was already under way makes the copying begin again, which says nothing of its pace. */
+private static boolean isGaining(Uncopied now, @Nullable Late before) { return before == null || before.generation != now.generation() || now.bytes() < before.missingBytes; }
+
+boolean isEmpty() {
         return byPartition.isEmpty();
     }
 

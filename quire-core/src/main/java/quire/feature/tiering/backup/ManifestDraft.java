@@ -54,8 +54,12 @@ private long tidyAtMillis = Long.MAX_VALUE;
 
     record Missing(PieceKey piece, long from, long to) {}
 
-/** All that is missing of one partition, in the order of its pieces and offsets. */
-record Uncopied(long partitionId, long bytes, List<Missing> ranges) {}
+/**
+ * All that is missing of one partition, in the order of its pieces and offsets.
+ *
+ * @param generation changes with each cleaning
+ */
+record Uncopied(long partitionId, long generation, long bytes, List<Missing> ranges) {}
 
     /**
      * A journal at one position, for another thread to read.
@@ -181,6 +185,7 @@ List<Uncopied> missing() {
                 .sorted(Extent.ORDER)
                 .collect(Collectors.groupingBy(Extent::piece));
         Map<Long, Uncopied> byPartition = new TreeMap<>();
+Map<Long, Long> generations = untiered.keySet().stream().collect(Collectors.toMap(piece -> PieceIds.partitionOf(piece.pieceId()), PieceKey::bornMillis, Math::max));
         untiered.forEach((piece, wanted) -> {
             Listed listed = Objects.requireNonNull(listing.find(piece));
             List<Missing> ranges = new ArrayList<>();
@@ -195,7 +200,7 @@ List<Uncopied> missing() {
             ranges.removeIf(range -> range.from() >= range.to());
             if (!ranges.isEmpty()) {
                 long id = PieceIds.partitionOf(piece.pieceId());
-                byPartition.merge(id, new Uncopied(id, bytes, ranges), (first, next) -> new Uncopied(id, first.bytes + next.bytes,
+                byPartition.merge(id, new Uncopied(id, generations.getOrDefault(id, 0L), bytes, ranges), (first, next) -> new Uncopied(id, first.generation, first.bytes + next.bytes,
                         Stream.concat(first.ranges.stream(), next.ranges.stream()).toList()));
             }
         });

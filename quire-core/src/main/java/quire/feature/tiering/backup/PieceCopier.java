@@ -32,7 +32,7 @@ final class PieceCopier {
     final List<CopyObject> made = new ArrayList<>();
 
     /** The ids of partitions. */
-    final Set<Long> givenUp = new HashSet<>();
+    private final Set<Long> givenUp = new HashSet<>();
 
     private final BucketService bucket;
     private final ReplicaView replica;

@@ -1,0 +1,29 @@
+package quire.feature.tiering.backup;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class LateCopiesTest {
+    private static final long TABLE = 1 << 20;
+
+    private final LateCopies late = new LateCopies();
+
+    private boolean holdsCleaningAfter(long generation, long missingBytes) {
+        late.update(List.of(new ManifestDraft.Uncopied(TABLE, generation, missingBytes, List.of())), Set.of(TABLE));
+        return late.holdsCleaningOf(TABLE);
+    }
+
+    @Test
+    void aCleaningThatWasAlreadyUnderWayDoesNotLetTheNextBegin() {
+        assertThat(holdsCleaningAfter(1, 40)).isTrue();
+        assertThat(holdsCleaningAfter(2, 40)).isTrue();
+        assertThat(holdsCleaningAfter(2, 30)).isTrue();
+    }
+
+    @Test
+    void aTableThatIsWrittenFasterThanItIsCopiedIsCleanedAllTheSame() {
+        assertThat(holdsCleaningAfter(1, 40)).isTrue();
+        assertThat(holdsCleaningAfter(1, 50)).isFalse();
+    }
+}
