@@ -1,7 +1,7 @@
 package quire.partition;
 
-import java.util.OptionalInt;
 import java.util.List;
+import java.util.OptionalInt;
 import quire.model.OffsetGaps;
 import quire.model.Piece;
 import quire.model.entry.BatchBytes;
@@ -20,7 +20,7 @@ public final class Partition implements PieceView {
     /** How many numbers it takes in a checkpoint. */
     static final int WORDS = 9;
 
-private static final int UNKNOWN_EPOCH = -1;
+    private static final int UNKNOWN_EPOCH = -1;
 
     private final long id;
     private volatile long bornMillis;
@@ -29,7 +29,7 @@ private static final int UNKNOWN_EPOCH = -1;
     private volatile long evictedOffset;
     private volatile int startEpoch;
     private volatile int lastEpoch;
-private volatile int lastEvictedEpoch = UNKNOWN_EPOCH;
+    private volatile int lastEvictedEpoch = UNKNOWN_EPOCH;
     private volatile Piece piece = Piece.FIRST;
     private long maxTimestamp = Long.MIN_VALUE;
     private long bytesBeforeStart;
@@ -239,16 +239,19 @@ private volatile int lastEvictedEpoch = UNKNOWN_EPOCH;
         if (localStart > localStart() && localStart <= nextOffset) {
             bytesBeforeEvicted = bytesBefore;
             lastEvictedEpoch = UNKNOWN_EPOCH;
-evictedOffset = localStart;
-lastEvictedEpoch = localStart == nextOffset || startEpoch == lastEpoch ? lastEpoch : UNKNOWN_EPOCH;
-} }
+            evictedOffset = localStart;
+            lastEvictedEpoch = localStart == nextOffset || startEpoch == lastEpoch ? lastEpoch : UNKNOWN_EPOCH;
+        }
+    }
 
-/** The leader epoch of the message before that offset, if evictions end there and this is known without the bucket. Any thread may ask. */
-public OptionalInt evictedEpochBefore(long offset) {
-long evicted = evictedOffset;
-int epoch = lastEvictedEpoch;
-return evicted == offset && evictedOffset == offset && epoch != UNKNOWN_EPOCH ? OptionalInt.of(epoch) : OptionalInt.empty();
-}
+    /** The leader epoch of the message before that offset, if evictions end there and this is known without the bucket. Any thread may ask. */
+    public OptionalInt evictedEpochBefore(long offset) {
+        long evicted = evictedOffset;
+        int epoch = lastEvictedEpoch;
+        return evicted == offset && evictedOffset == offset && epoch != UNKNOWN_EPOCH
+                ? OptionalInt.of(epoch)
+                : OptionalInt.empty();
+    }
 
     /** False from when such a size limit was applied until it grows. Its oldest batch may keep it over the limit. */
     public boolean isWorthTrimmingTo(long limit) {

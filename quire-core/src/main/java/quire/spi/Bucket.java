@@ -13,9 +13,11 @@ public interface Bucket extends ByteRanges {
     int MAX_KEYS = 1000;
 
     /** How much longer a call may take for the bytes that it carries: enough for a link of 64 KB/s. */
-static long transferMillis(long bytes) { return bytes / 64; }
+    static long transferMillis(long bytes) {
+        return bytes / 64;
+    }
 
-record Listed(String key, long sizeBytes) {}
+    record Listed(String key, long sizeBytes) {}
 
     /** One that fails may still take effect, even later. So it may be repeated only with the same bytes. */
     CompletableFuture<Void> put(String key, List<ByteBuffer> parts);

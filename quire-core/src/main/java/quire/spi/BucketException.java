@@ -1,6 +1,7 @@
 package quire.spi;
 
 import java.util.List;
+
 /** A call to the bucket failed. The message is one line for the operator. */
 public final class BucketException extends RuntimeException {
     public enum Reason {
@@ -14,18 +15,22 @@ public final class BucketException extends RuntimeException {
     }
 
     private final Reason reason;
-private final transient List<String> refusedKeys;
+    private final transient List<String> refusedKeys;
 
-public BucketException(Reason reason, String message) { this(reason, message, List.of()); }
+    public BucketException(Reason reason, String message) {
+        this(reason, message, List.of());
+    }
 
-public BucketException(Reason reason, String message, List<String> refusedKeys) {
-super(message);
-this.reason = reason;
-this.refusedKeys = refusedKeys;
-}
+    public BucketException(Reason reason, String message, List<String> refusedKeys) {
+        super(message);
+        this.reason = reason;
+        this.refusedKeys = refusedKeys;
+    }
 
-/** Empty unless a deletion has removed all its keys but these. */
-public List<String> refusedKeys() { return refusedKeys; }
+    /** Empty unless a deletion has removed all its keys but these. */
+    public List<String> refusedKeys() {
+        return refusedKeys;
+    }
 
     public Reason reason() {
         return reason;

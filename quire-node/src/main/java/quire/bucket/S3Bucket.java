@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,16 +12,16 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quire.spi.Bucket;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import quire.spi.BucketException;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -34,8 +33,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -44,19 +42,19 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 public final class S3Bucket implements Bucket, AutoCloseable {
     private static final int PARTIAL_CONTENT = 206;
-private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final BucketAddress address;
     private final S3Client client;
     private final ExecutorService threads;
     private final StoreClock clock;
-private final Duration deadline;
-private final S3Deletions deletions;
+    private final Duration deadline;
+    private final S3Deletions deletions;
 
     /** @param deadline for a whole call, which is tried once. One that carries many bytes gets {@linkplain Bucket#transferMillis longer}. */
     public S3Bucket(BucketAddress address, AwsCredentialsProvider keys, Duration deadline) {
         this.address = address;
-this.deadline = deadline;
+        this.deadline = deadline;
         this.threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofVirtual().name("bucket").factory());
         this.clock = new StoreClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis);
@@ -73,15 +71,15 @@ this.deadline = deadline;
                 .addPlugin(LegacyMd5Plugin.create())
                 .httpClientBuilder(UrlConnectionHttpClient.builder()
                         .connectionTimeout(deadline.dividedBy(4))
-                        
-// The answer to a PUT comes only once the socket's buffers have drained.
-.socketTimeout(deadline.multipliedBy(2)))
+
+                        // The answer to a PUT comes only once the socket's buffers have drained.
+                        .socketTimeout(deadline.multipliedBy(2)))
                 .overrideConfiguration(call -> call.apiCallTimeout(deadline)
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(clock)
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
-this.deletions = new S3Deletions(client);
+        this.deletions = new S3Deletions(client);
     }
 
     private S3Bucket(S3Bucket other, String prefix) {
@@ -90,8 +88,8 @@ this.deletions = new S3Deletions(client);
         this.client = other.client;
         this.threads = other.threads;
         this.clock = other.clock;
-this.deadline = other.deadline;
-this.deletions = other.deletions;
+        this.deadline = other.deadline;
+        this.deletions = other.deletions;
     }
 
     @Override
@@ -111,18 +109,21 @@ this.deletions = other.deletions;
             var response = client.putObject(
                     request -> request.bucket(address.name())
                             .key(address.prefix() + key)
-                            .contentMD5(md5(parts)).overrideConfiguration(allowingFor(length)),
+                            .contentMD5(md5(parts))
+                            .overrideConfiguration(allowingFor(length)),
                     RequestBody.fromContentProvider(() -> stream(parts), length, "application/octet-stream"));
-deletions.noteVersion(response.versionId());
+            deletions.noteVersion(response.versionId());
             return null;
         });
     }
 
     private AwsRequestOverrideConfiguration allowingFor(long bytes) {
-return AwsRequestOverrideConfiguration.builder().apiCallTimeout(deadline.plusMillis(Bucket.transferMillis(bytes))).build();
-}
+        return AwsRequestOverrideConfiguration.builder()
+                .apiCallTimeout(deadline.plusMillis(Bucket.transferMillis(bytes)))
+                .build();
+    }
 
-private static InputStream stream(List<ByteBuffer> parts) {
+    private static InputStream stream(List<ByteBuffer> parts) {
         return new SequenceInputStream(Collections.enumeration(parts.stream()
                 .map(part -> new ByteBufferBackedInputStream(part.duplicate()))
                 .toList()));
@@ -145,11 +146,19 @@ private static InputStream stream(List<ByteBuffer> parts) {
         return call("read " + key, () -> {
             try {
                 return client.getObject(
-                        request -> request.bucket(address.name())
-                                .key(address.prefix() + key)
-                                .range(range).overrideConfiguration(allowingFor(length)),
-(response, body) -> position == 0 || response.sdkHttpResponse().statusCode() == PARTIAL_CONTENT ? Optional.of(readAtMost(length, body)) : Optional.<ByteBuffer>empty())
-.orElseThrow(() -> S3Errors.failure(BucketException.Reason.MISCONFIGURED, address, "read " + key, "the server, or a proxy before it, ignores the Range header"));
+                                request -> request.bucket(address.name())
+                                        .key(address.prefix() + key)
+                                        .range(range)
+                                        .overrideConfiguration(allowingFor(length)),
+                                (response, body) -> position == 0
+                                                || response.sdkHttpResponse().statusCode() == PARTIAL_CONTENT
+                                        ? Optional.of(readAtMost(length, body))
+                                        : Optional.<ByteBuffer>empty())
+                        .orElseThrow(() -> S3Errors.failure(
+                                BucketException.Reason.MISCONFIGURED,
+                                address,
+                                "read " + key,
+                                "the server, or a proxy before it, ignores the Range header"));
             } catch (S3Exception e) {
                 if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
                     return ByteBuffer.allocate(0);
@@ -174,7 +183,8 @@ private static InputStream stream(List<ByteBuffer> parts) {
                                 .prefix(address.prefix() + startingWith)
                                 .startAfter(after.isEmpty() ? null : address.prefix() + after)
                                 .maxKeys(MAX_KEYS))
-                        .stream().flatMap(page -> requireListing(page, startingWith).contents().stream())
+                        .stream()
+                        .flatMap(page -> requireListing(page, startingWith).contents().stream())
                         .filter(object -> !object.key().endsWith("/"))
                         .limit(MAX_KEYS)
                         .map(object -> new Listed(
@@ -183,19 +193,26 @@ private static InputStream stream(List<ByteBuffer> parts) {
     }
 
     /** An answer without a listing in it mustn't pass for an empty one. */
-private ListObjectsV2Response requireListing(ListObjectsV2Response page, String startingWith) {
-if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
-throw S3Errors.failure(BucketException.Reason.UNAVAILABLE, address, "list " + startingWith, "the answer isn't a whole listing");
-}
-return page;
-}
+    private ListObjectsV2Response requireListing(ListObjectsV2Response page, String startingWith) {
+        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
+            throw S3Errors.failure(
+                    BucketException.Reason.UNAVAILABLE,
+                    address,
+                    "list " + startingWith,
+                    "the answer isn't a whole listing");
+        }
+        return page;
+    }
 
-@Override
+    @Override
     public CompletableFuture<Void> delete(List<String> keys) {
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return call("delete " + keys.getFirst(), () -> { deletions.delete(address, keys); return null; });
+        return call("delete " + keys.getFirst(), () -> {
+            deletions.delete(address, keys);
+            return null;
+        });
     }
 
     private <T> CompletableFuture<T> call(String what, Supplier<T> blocking) {

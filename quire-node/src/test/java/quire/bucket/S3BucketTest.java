@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,7 +101,9 @@ class S3BucketTest {
         var reader = new ObjectReader(bucket);
 
         written.object().upload(bucket).join();
-        assertThat(reader.directory(written.object().name(), written.object().sizeBytes()).join()).isEqualTo(written.extents());
+        assertThat(reader.directory(written.object().name(), written.object().sizeBytes())
+                        .join())
+                .isEqualTo(written.extents());
 
         Extent extent = written.extents().getFirst();
         for (int offset = 0; offset < sent.size(); ) {
@@ -186,74 +188,89 @@ class S3BucketTest {
     }
 
     @Test
-void anAnswerWithoutAListingIsNoEmptyListing() throws IOException {
-assertFails(openMock(DEADLINE, exchange -> reply(exchange, 200, "")).list("a/", ""), Reason.UNAVAILABLE, "isn't a whole listing");
-}
+    void anAnswerWithoutAListingIsNoEmptyListing() throws IOException {
+        assertFails(
+                openMock(DEADLINE, exchange -> reply(exchange, 200, "")).list("a/", ""),
+                Reason.UNAVAILABLE,
+                "isn't a whole listing");
+    }
 
-@Test
-void aServerThatIgnoresRangesIsNamed() throws IOException {
-assertFails(openMock(DEADLINE, exchange -> reply(exchange, 200, "whole")).get("key", 1, 2), Reason.MISCONFIGURED, "ignores the Range header");
-}
+    @Test
+    void aServerThatIgnoresRangesIsNamed() throws IOException {
+        assertFails(
+                openMock(DEADLINE, exchange -> reply(exchange, 200, "whole")).get("key", 1, 2),
+                Reason.MISCONFIGURED,
+                "ignores the Range header");
+    }
 
-@Test
-void aLargePutMayTakeLongerThanASmallOne() throws IOException {
-Bucket bucket = openMock(Duration.ofSeconds(3), exchange -> {
-LockSupport.parkNanos(Duration.ofSeconds(4).toNanos());
-reply(exchange, 200, "");
-});
-assertThat(bucket.put("large", List.of(ByteBuffer.allocate(32 << 20)))).succeedsWithin(DEADLINE);
-}
+    @Test
+    void aLargePutMayTakeLongerThanASmallOne() throws IOException {
+        Bucket bucket = openMock(Duration.ofSeconds(3), exchange -> {
+            LockSupport.parkNanos(Duration.ofSeconds(4).toNanos());
+            reply(exchange, 200, "");
+        });
+        assertThat(bucket.put("large", List.of(ByteBuffer.allocate(32 << 20)))).succeedsWithin(DEADLINE);
+    }
 
-@Test
-void aStoreWithoutBulkDeletionHasEachKeyDeletedAndThoseThatItRefusesNamed() throws IOException {
-List<String> deleted = new CopyOnWriteArrayList<>();
-Bucket bucket = openMock(DEADLINE, exchange -> {
-String path = exchange.getRequestURI().getPath();
-if (!exchange.getRequestMethod().equals("DELETE")) {
-reply(exchange, 400, "<Error><Code>NotImplemented</Code></Error>");
-} else if (path.endsWith("held")) {
-reply(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
-} else {
-deleted.add(path);
-reply(exchange, 204, "");
-}
-});
+    @Test
+    void aStoreWithoutBulkDeletionHasEachKeyDeletedAndThoseThatItRefusesNamed() throws IOException {
+        List<String> deleted = new CopyOnWriteArrayList<>();
+        Bucket bucket = openMock(DEADLINE, exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            if (!exchange.getRequestMethod().equals("DELETE")) {
+                reply(exchange, 400, "<Error><Code>NotImplemented</Code></Error>");
+            } else if (path.endsWith("held")) {
+                reply(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+            } else {
+                deleted.add(path);
+                reply(exchange, 204, "");
+            }
+        });
 
-assertThat(catchThrowable(bucket.delete(List.of("a", "held", "b"))::join)).cause()
-.isInstanceOfSatisfying(BucketException.class, e -> assertThat(e.refusedKeys()).containsExactly("held"));
-assertThat(deleted).containsExactlyInAnyOrder("/quire/a", "/quire/b");
-}
+        assertThat(catchThrowable(bucket.delete(List.of("a", "held", "b"))::join))
+                .cause()
+                .isInstanceOfSatisfying(
+                        BucketException.class, e -> assertThat(e.refusedKeys()).containsExactly("held"));
+        assertThat(deleted).containsExactlyInAnyOrder("/quire/a", "/quire/b");
+    }
 
-@Test
-void aBucketThatKeepsVersionsHasThoseErasedToo() throws IOException {
-List<String> deleted = new CopyOnWriteArrayList<>();
-Bucket bucket = openMock(DEADLINE, exchange -> {
-exchange.getResponseHeaders().add("x-amz-version-id", "v1");
-if (exchange.getRequestMethod().equals("DELETE")) { deleted.add(exchange.getRequestURI().toString()); }
-reply(exchange, 200, switch (exchange.getRequestMethod()) {
-case "POST" -> "<DeleteResult/>";
-case "GET" -> """
+    @Test
+    void aBucketThatKeepsVersionsHasThoseErasedToo() throws IOException {
+        List<String> deleted = new CopyOnWriteArrayList<>();
+        Bucket bucket = openMock(DEADLINE, exchange -> {
+            exchange.getResponseHeaders().add("x-amz-version-id", "v1");
+            if (exchange.getRequestMethod().equals("DELETE")) {
+                deleted.add(exchange.getRequestURI().toString());
+            }
+            reply(
+                    exchange,
+                    200,
+                    switch (exchange.getRequestMethod()) {
+                        case "POST" -> "<DeleteResult/>";
+                        case "GET" -> """
     <ListVersionsResult><DeleteMarker><Key>a</Key><VersionId>v2</VersionId></DeleteMarker>
     <Version><Key>a</Key><VersionId>v1</VersionId></Version>
     <Version><Key>another</Key><VersionId>v3</VersionId></Version></ListVersionsResult>""";
-default -> "";
-});
-});
+                        default -> "";
+                    });
+        });
 
-bucket.put("a", List.of(ByteBuffer.allocate(1))).join();
-bucket.delete(List.of("a")).join();
+        bucket.put("a", List.of(ByteBuffer.allocate(1))).join();
+        bucket.delete(List.of("a")).join();
 
-assertThat(deleted).containsExactly("/quire/a?versionId=v1", "/quire/a?versionId=v2");
-}
+        assertThat(deleted).containsExactly("/quire/a?versionId=v1", "/quire/a?versionId=v2");
+    }
 
-private static void reply(HttpExchange exchange, int status, String body) throws IOException {
-exchange.getRequestBody().readAllBytes();
-exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : 0);
-if (!body.isEmpty()) { exchange.getResponseBody().write(body.getBytes(UTF_8)); }
-exchange.close();
-}
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.getRequestBody().readAllBytes();
+        exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : 0);
+        if (!body.isEmpty()) {
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+        exchange.close();
+    }
 
-private Bucket openMock(Duration deadline, HttpHandler handler) throws IOException {
+    private Bucket openMock(Duration deadline, HttpHandler handler) throws IOException {
         HttpServer mock = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", handler);
         mock.start();
         opened.add(() -> mock.stop(0));

@@ -1,42 +1,50 @@
 package quire.simulator;
 
-import quire.model.metadata.AdminCommand;
+import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import quire.spi.BucketSettings;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quire.feature.tiering.status.TierInspector;
 import quire.feature.tiering.read.TierVerifier;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofMillis;
-import static java.util.Objects.requireNonNull;
 import quire.feature.tiering.read.TierVerifier.Cursor;
+import quire.feature.tiering.status.TierInspector;
+import quire.model.metadata.AdminCommand;
+import quire.spi.BucketSettings;
 
 /** The copies that backups make of compacted topics. */
 class BackupCopiesTest {
     private static final long PERIOD_MILLIS = 2000;
 
     private final SimulatedCluster cluster = SimulatedCluster.withNodes(3)
-            .bucket(new BucketSettings(60_000, PERIOD_MILLIS, 4 << 10, 4 << 10, 1 << 20, 144 * PERIOD_MILLIS)).start();
+            .bucket(new BucketSettings(60_000, PERIOD_MILLIS, 4 << 10, 4 << 10, 1 << 20, 144 * PERIOD_MILLIS))
+            .start();
     private final SimulatedPartition orders = cluster.createPartition("shop.orders");
 
     private SimulatedPartition table(String setting, long millis) {
-        SimulatedPartition table = cluster.createTopic("bank.table", 1, Map.of("cleanup.policy", "compact", setting, "" + millis)).getFirst();
+        SimulatedPartition table = cluster.createTopic(
+                        "bank.table", 1, Map.of("cleanup.policy", "compact", setting, "" + millis))
+                .getFirst();
         table.moveTo(orders.journal());
         return table;
     }
 
     private static void fill(SimulatedPartition table, int keys) {
-        IntStream.range(0, keys).forEach(key -> table.produce("key%d=%500s".formatted(key, "row")).awaitAcknowledged());
+        IntStream.range(0, keys)
+                .forEach(key ->
+                        table.produce("key%d=%500s".formatted(key, "row")).awaitAcknowledged());
     }
 
     private static List<String> read(Remains.Restored restored, SimulatedPartition partition) {
-        return Remains.readAll(restored.cluster().partition(partition.id())).values().stream().map(KeyedRecord::text).toList();
+        return Remains.readAll(restored.cluster().partition(partition.id())).values().stream()
+                .map(KeyedRecord::text)
+                .toList();
     }
 
     private Remains.Restored restore() {
@@ -58,10 +66,14 @@ class BackupCopiesTest {
             cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
             if (step >= 100 && step % 10 == 0) {
                 Remains.Restored restored = restore();
-                long vouchedFor = writtenMillis.stream().filter(millis -> millis < restored.completeMillis()).count();
+                long vouchedFor = writtenMillis.stream()
+                        .filter(millis -> millis < restored.completeMillis())
+                        .count();
                 assertThat(read(restored, orders)).hasSizeGreaterThan(step - 10);
                 assertThat(vouchedFor).isGreaterThan(step - 50);
-                assertThat(read(restored, table)).hasSizeGreaterThan(300).last()
+                assertThat(read(restored, table))
+                        .hasSizeGreaterThan(300)
+                        .last()
                         .matches(text -> Long.parseLong(text.substring("counter=".length())) >= vouchedFor - 1);
             }
         }
@@ -84,7 +96,9 @@ class BackupCopiesTest {
         SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
         fill(table, 6);
         cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
-        requireNonNull(cluster.bucket().objects().get(cluster.bucketWatch().objectsHolding("key3=").getFirst()))[200] ^= 1;
+        requireNonNull(cluster.bucket()
+                .objects()
+                .get(cluster.bucketWatch().objectsHolding("key3=").getFirst()))[200] ^= 1;
 
         assertThat(verify()).singleElement().asString().contains("their backup is lost");
 
@@ -126,7 +140,11 @@ class BackupCopiesTest {
     private List<TierVerifier.Fault> verify() {
         List<TierVerifier.Fault> faults = new ArrayList<>();
         for (Cursor from = Cursor.START; from != null; ) {
-            var stretch = cluster.await(orders.leader().broker().service(TierInspector.class).verify(orders.journal(), from, false)).orElseThrow();
+            var stretch = cluster.await(orders.leader()
+                            .broker()
+                            .service(TierInspector.class)
+                            .verify(orders.journal(), from, false))
+                    .orElseThrow();
             faults.addAll(stretch.faults());
             from = stretch.next();
         }

@@ -155,9 +155,11 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
         }
 
         @Override
-public void pause(Duration time) { cluster.runFor(time); }
+        public void pause(Duration time) {
+            cluster.runFor(time);
+        }
 
-@Override
+        @Override
         public AdminResult administer(RestoreStep command) {
             AdminResult result = await(cluster.node(0).broker().administer(List.of(meddling.apply(command)), 30_000))
                     .getFirst();

@@ -307,22 +307,23 @@ class RestorePlanTest {
     }
 
     @Test
-void aNodeWithAnotherKeyLeavesTheCatalogsBackupsToTheOthers() {
-SimulatedCluster old = start(1);
-SimulatedPartition orders = old.createPartition("shop.orders");
-writeFor(PERIOD_MILLIS, orders);
-SimulatedNode odd = old.node(old.topology().journal(0).leader());
-odd.kill();
-odd.bucketKey = new byte[] {2};
-old.healAndSettle();
-old.awaitPreferredLeaders();
-writeFor(8 * PERIOD_MILLIS, orders);
-assertThat(old.topology().journal(0).leader()).isEqualTo(odd.id());
+    void aNodeWithAnotherKeyLeavesTheCatalogsBackupsToTheOthers() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        writeFor(PERIOD_MILLIS, orders);
+        SimulatedNode odd = old.node(old.topology().journal(0).leader());
+        odd.kill();
+        odd.bucketKey = new byte[] {2};
+        old.healAndSettle();
+        old.awaitPreferredLeaders();
+        writeFor(8 * PERIOD_MILLIS, orders);
+        assertThat(old.topology().journal(0).leader()).isEqualTo(odd.id());
 
-assertThat(old.wallMillis() - restore(old, OptionalLong.empty()).completeMillis()).isLessThan(2 * PERIOD_MILLIS + 500);
-}
+        assertThat(old.wallMillis() - restore(old, OptionalLong.empty()).completeMillis())
+                .isLessThan(2 * PERIOD_MILLIS + 500);
+    }
 
-@Test
+    @Test
     void tenantsAreBackedUpBeforeThereIsAnyTopic() {
         SimulatedCluster old = start(1);
         assertThat(old.administer(new TenantCommand.Create(Tenant.unlisted("acme"), 1))

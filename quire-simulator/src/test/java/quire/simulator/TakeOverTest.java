@@ -1,16 +1,20 @@
 package quire.simulator;
 
-import quire.spi.BucketSettings;
-import java.util.OptionalLong;
-import quire.feature.tiering.bucket.PrefixOwner;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.time.Duration.ofSeconds;
+
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import quire.feature.tiering.bucket.PrefixOwner;
+import quire.spi.BucketSettings;
+
 /** Which prefixes `quire tier take-over` may touch. */
 class TakeOverTest {
-    private final SimulatedCluster first = SimulatedCluster.withNodes(3).bucket(new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 12_000)).start();
+    private final SimulatedCluster first = SimulatedCluster.withNodes(3)
+            .bucket(new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 12_000))
+            .start();
 
     TakeOverTest() {
         first.createPartition("shop.orders");
@@ -18,7 +22,9 @@ class TakeOverTest {
     }
 
     private static SimulatedCluster restore(SimulatedCluster old) {
-        SimulatedCluster restored = Remains.of(old).restore(-old.blueprint.clusterId, OptionalLong.empty(), UnaryOperator.identity()).cluster();
+        SimulatedCluster restored = Remains.of(old)
+                .restore(-old.blueprint.clusterId, OptionalLong.empty(), UnaryOperator.identity())
+                .cluster();
         restored.runFor(ofSeconds(3));
         return restored;
     }
@@ -34,7 +40,9 @@ class TakeOverTest {
 
         Remains.takeOver(third);
 
-        assertThat(third.bucket().objects().keySet()).filteredOn(key -> key.startsWith(prefix)).containsExactly(prefix + "owner/" + PrefixOwner.nameOf(77));
+        assertThat(third.bucket().objects().keySet())
+                .filteredOn(key -> key.startsWith(prefix))
+                .containsExactly(prefix + "owner/" + PrefixOwner.nameOf(77));
     }
 
     @Test
@@ -43,7 +51,8 @@ class TakeOverTest {
         SimulatedCluster trial = restore(first);
         // Each has a simulation of its own, so the question and its answer are carried across.
         trial.bucket().beforeChanging(key -> {
-            if (key.startsWith(prefix + "nodes/") && first.bucket().objects().putIfAbsent(key.substring(prefix.length()), new byte[1]) == null) {
+            if (key.startsWith(prefix + "nodes/")
+                    && first.bucket().objects().putIfAbsent(key.substring(prefix.length()), new byte[1]) == null) {
                 first.runFor(ofSeconds(2));
                 trial.bucket().objects().putAll(Remains.of(first).objects());
             }

@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.feature.tiering.bucket.ClusterRoll;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +42,7 @@ import quire.broker.write.InFlightWindow;
 import quire.broker.write.SpaceAdmission;
 import quire.broker.write.WritePathFactory;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.ClusterRoll;
 import quire.feature.tiering.read.TierReader;
 import quire.model.Headroom;
 import quire.model.metadata.Catalog;
@@ -120,7 +120,15 @@ final class NodeAssembler {
 
         var backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         var localPieces = new LocalPieces();
-        var bucket = new BucketService(host.bucketHost(), cluster::clusterId, cluster::restoration, () -> ClusterRoll.of(self, cluster, store.journals().stream().map(id -> store.replica(id).state())), host.engine());
+        var bucket = new BucketService(
+                host.bucketHost(),
+                cluster::clusterId,
+                cluster::restoration,
+                () -> ClusterRoll.of(
+                        self,
+                        cluster,
+                        store.journals().stream().map(id -> store.replica(id).state())),
+                host.engine());
         var evicted = new TierReader(bucket, host.engine());
         var detachedReads = new DetachedReads(evicted.resultsBytes());
         var history = new HistoryReader(self, host, localPieces, backlogReads, evicted, cluster, calls);

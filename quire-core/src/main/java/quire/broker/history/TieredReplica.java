@@ -1,18 +1,18 @@
 package quire.broker.history;
 
-import java.util.OptionalInt;
-import quire.partition.Partition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static quire.broker.history.ReadScheduler.READ_COST;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.BatchQuery;
+import quire.partition.Partition;
 import quire.spi.EvictedBatches;
 import quire.storage.Replica;
 
@@ -47,33 +47,55 @@ public record TieredReplica(Replica replica, EvictedBatches evicted, ReadSchedul
     }
 
     /** A group asks this before it reads, so the bucket is left out whenever the epoch can be shown to end among the local messages. */
-public CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, int epoch) {
-long localStart = replica.localStart(pieceId);
-if (!evicted.holds(replica, pieceId, 0)) { return findEpochEnd(tenant, pieceId, epoch, 0); }
-if (evictedEpochBefore(pieceId, localStart).orElse(Integer.MAX_VALUE) <= epoch) { return findEpochEnd(tenant, pieceId, epoch, localStart); }
-return epochAt(tenant, pieceId, localStart).thenCompose(firstLocal -> findEpochEnd(tenant, pieceId, epoch, firstLocal.orElse(Integer.MAX_VALUE) <= epoch ? localStart : 0));
-}
+    public CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, int epoch) {
+        long localStart = replica.localStart(pieceId);
+        if (!evicted.holds(replica, pieceId, 0)) {
+            return findEpochEnd(tenant, pieceId, epoch, 0);
+        }
+        if (evictedEpochBefore(pieceId, localStart).orElse(Integer.MAX_VALUE) <= epoch) {
+            return findEpochEnd(tenant, pieceId, epoch, localStart);
+        }
+        return epochAt(tenant, pieceId, localStart)
+                .thenCompose(firstLocal -> findEpochEnd(
+                        tenant, pieceId, epoch, firstLocal.orElse(Integer.MAX_VALUE) <= epoch ? localStart : 0));
+    }
 
-/** @param from no earlier message is of a later epoch */
-private CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, int epoch, long from) {
-long end = replica.state().nextOffset(pieceId);
-// Epochs only rise, so the disk's first batch of a later one is never before where the search has got to.
-return first(tenant, pieceId, BatchQuery.afterEpoch(epoch).from(from), _ -> replica.firstBatchAfterEpoch(pieceId, epoch))
-.thenCompose(later -> {
-long offset = Math.max(replica.startOffset(pieceId), later.map(BatchInfo::baseOffset).orElse(end));
-return epochAt(tenant, pieceId, offset - 1).thenApply(before -> new EpochEnd(Math.min(epoch, before.orElse(epoch)), offset));
-});
-}
+    /** @param from no earlier message is of a later epoch */
+    private CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, int epoch, long from) {
+        long end = replica.state().nextOffset(pieceId);
+        // Epochs only rise, so the disk's first batch of a later one is never before where the search has got to.
+        return first(
+                        tenant,
+                        pieceId,
+                        BatchQuery.afterEpoch(epoch).from(from),
+                        _ -> replica.firstBatchAfterEpoch(pieceId, epoch))
+                .thenCompose(later -> {
+                    long offset = Math.max(
+                            replica.startOffset(pieceId),
+                            later.map(BatchInfo::baseOffset).orElse(end));
+                    return epochAt(tenant, pieceId, offset - 1)
+                            .thenApply(before -> new EpochEnd(Math.min(epoch, before.orElse(epoch)), offset));
+                });
+    }
 
-private CompletableFuture<OptionalInt> epochAt(String tenant, long pieceId, long offset) {
-OptionalInt known = evictedEpochBefore(pieceId, offset + 1);
-return known.isPresent() ? completedFuture(known) : first(tenant, pieceId, BatchQuery.after(offset), from -> replica.firstBatchAfter(pieceId, from, Long.MIN_VALUE, 0))
-.thenApply(batch -> batch.stream().mapToInt(BatchInfo::epoch).findAny());
-}
+    private CompletableFuture<OptionalInt> epochAt(String tenant, long pieceId, long offset) {
+        OptionalInt known = evictedEpochBefore(pieceId, offset + 1);
+        return known.isPresent()
+                ? completedFuture(known)
+                : first(
+                                tenant,
+                                pieceId,
+                                BatchQuery.after(offset),
+                                from -> replica.firstBatchAfter(pieceId, from, Long.MIN_VALUE, 0))
+                        .thenApply(batch ->
+                                batch.stream().mapToInt(BatchInfo::epoch).findAny());
+    }
 
-private OptionalInt evictedEpochBefore(long pieceId, long offset) {
-return replica.state().partition(pieceId) instanceof Partition piece ? piece.evictedEpochBefore(offset) : OptionalInt.empty();
-}
+    private OptionalInt evictedEpochBefore(long pieceId, long offset) {
+        return replica.state().partition(pieceId) instanceof Partition piece
+                ? piece.evictedEpochBefore(offset)
+                : OptionalInt.empty();
+    }
 
     private CompletableFuture<Optional<BatchInfo>> first(String tenant, long pieceId, BatchQuery query, OnDisk search) {
         return evicted.find(

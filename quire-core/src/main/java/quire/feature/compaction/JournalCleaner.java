@@ -1,6 +1,5 @@
 package quire.feature.compaction;
 
-import quire.feature.tiering.backup.BackupPart;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.feature.tiering.backup.BackupPart;
 import quire.model.PieceIds;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
@@ -198,7 +198,9 @@ final class JournalCleaner implements JournalPart {
                 && catalog.topicOfPartition(pieceId) instanceof Topic topic
                 && catalog.routeOf(PieceIds.partitionOf(pieceId)) instanceof Route route
                 && route.journal() == journal.id()
-                && route.pieceId() == pieceId && !(node.part(journal.id(), BackupPart.class) instanceof BackupPart backups && backups.holdsCleaningOf(route.partitionId()))
+                && route.pieceId() == pieceId
+                && !(node.part(journal.id(), BackupPart.class) instanceof BackupPart backups
+                        && backups.holdsCleaningOf(route.partitionId()))
                 && journal.replica().state().partition(pieceId) instanceof Partition open) {
             return new CleaningPass(node, journal, log, topic, route, open);
         }

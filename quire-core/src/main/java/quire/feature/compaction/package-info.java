@@ -4,7 +4,7 @@
  *
  * <p>Start at {@code CleaningPass}. {@code CleaningRules} says when one is due, and {@code Cleaner} gives it its turn.
  */
-@UsesFeatures("queues")
+@UsesFeatures({"queues", "tiering"})
 package quire.feature.compaction;
 
 import quire.spi.UsesFeatures;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
@@ -173,8 +172,6 @@ class ObjectFormatTest {
 
         assertThatThrownBy(() -> reader.read(wrong, 0, 1000).join()).hasCauseInstanceOf(MalformedException.class);
     }
-
-    
 
     @Test
     void batchesOutOfOrderAreRefused() {

@@ -1,22 +1,23 @@
 package quire.feature.tiering;
 
-import java.util.Arrays;
-import quire.spi.BucketException;
-import quire.spi.BucketHost;
-import quire.feature.tiering.bucket.BucketService;
-import quire.spi.BucketSettings;
-import quire.feature.tiering.object.Extent;
-import java.util.stream.IntStream;
-import quire.model.codec.MalformedException;
-import quire.feature.tiering.object.ObjectWriter;
-import quire.feature.tiering.object.ReadBack;
-import quire.model.metadata.Restoration;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket.Fault;
+import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.ObjectWriter;
+import quire.feature.tiering.object.ReadBack;
+import quire.model.codec.MalformedException;
+import quire.model.metadata.Restoration;
+import quire.spi.BucketException;
+import quire.spi.BucketHost;
+import quire.spi.BucketSettings;
 
 class ReadBackTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -25,8 +26,17 @@ class ReadBackTest {
     private UnaryOperator<byte[]> damage = UnaryOperator.identity();
     private final SimulatedBucket bucket = new SimulatedBucket(random, this::callAndDamage);
     private final BucketService service = new BucketService(
-            new BucketHost(bucket, new BucketSettings(1000, 1000, 4000, 500, 1 << 20), Runnable::run, random, () -> 0, () -> new byte[0]),
-            () -> 1, () -> Restoration.NONE, () -> SimulatedBucket.ALONE, Runnable::run);
+            new BucketHost(
+                    bucket,
+                    new BucketSettings(1000, 1000, 4000, 500, 1 << 20),
+                    Runnable::run,
+                    random,
+                    () -> 0,
+                    () -> new byte[0]),
+            () -> 1,
+            () -> Restoration.NONE,
+            () -> SimulatedBucket.ALONE,
+            Runnable::run);
 
     private void callAndDamage(Runnable call) {
         call.run();
@@ -48,14 +58,17 @@ class ReadBackTest {
 
     @Test
     void oneWrongByteAnywhereFailsTheUploadAndAnywhereInAnExtentFailsTheLaterCheck() {
-        IntStream.iterate(0, position -> position < written.object().sizeBytes(), position -> position + 7).forEach(position -> {
-            damage = bytes -> {
-                bytes[position] ^= 1;
-                return bytes;
-            };
-            assertThat(written.store(service)).isCompletedExceptionally();
-            assertThat(new ReadBack(service).extents(written.extents()).isCompletedExceptionally())
-                    .isEqualTo(written.extents().stream().map(Extent::place).anyMatch(place -> place.position() <= position && position < place.end()));
-        });
+        IntStream.iterate(0, position -> position < written.object().sizeBytes(), position -> position + 7)
+                .forEach(position -> {
+                    damage = bytes -> {
+                        bytes[position] ^= 1;
+                        return bytes;
+                    };
+                    assertThat(written.store(service)).isCompletedExceptionally();
+                    assertThat(new ReadBack(service).extents(written.extents()).isCompletedExceptionally())
+                            .isEqualTo(written.extents().stream()
+                                    .map(Extent::place)
+                                    .anyMatch(place -> place.position() <= position && position < place.end()));
+                });
     }
 }

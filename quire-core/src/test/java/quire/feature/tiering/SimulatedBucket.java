@@ -1,7 +1,5 @@
 package quire.feature.tiering;
 
-import quire.feature.tiering.bucket.ClusterRoll;
-import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import quire.feature.tiering.bucket.ClusterRoll;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
@@ -23,9 +23,9 @@ import quire.spi.BucketException.Reason;
 /** A bucket in memory, for one thread, that misbehaves as it is told to. It is as slow as the executor that carries its calls. */
 public final class SimulatedBucket implements Bucket {
     /** For a node that needs no other to agree on its prefix. */
-public static final ClusterRoll ALONE = new ClusterRoll(0, Set.of(0), Set.of(0), 1, 1, false);
+    public static final ClusterRoll ALONE = new ClusterRoll(0, Set.of(0), Set.of(0), 1, 1, false);
 
-public enum Fault {
+    public enum Fault {
         /** Down or throttling: the call does nothing. */
         UNAVAILABLE,
         DENIED,
@@ -53,8 +53,8 @@ public enum Fault {
     private Runnable onFault = () -> {};
     private Predicate<String> refused = _ -> false;
     private Predicate<String> undeletable = _ -> false;
-private Predicate<String> denied = _ -> false;
-private long gets;
+    private Predicate<String> denied = _ -> false;
+    private long gets;
     private long puts;
 
     public SimulatedBucket(RandomGenerator random, Executor carrier) {
@@ -72,12 +72,16 @@ private long gets;
     }
 
     /** These keys are never deleted, though the others of a request are. */
-public void protect(Predicate<String> keys) { undeletable = keys; }
+    public void protect(Predicate<String> keys) {
+        undeletable = keys;
+    }
 
-/** GETs of these keys are denied from now on. */
-public void deny(Predicate<String> keys) { denied = keys; }
+    /** GETs of these keys are denied from now on. */
+    public void deny(Predicate<String> keys) {
+        denied = keys;
+    }
 
-public void heal() {
+    public void heal() {
         faults.clear();
     }
 
@@ -142,8 +146,10 @@ public void heal() {
     public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
         gets++;
         return call(() -> {
-            if (denied.test(key)) { throw new BucketException(Reason.DENIED, key + " is denied"); }
-byte[] object = objects.get(key);
+            if (denied.test(key)) {
+                throw new BucketException(Reason.DENIED, key + " is denied");
+            }
+            byte[] object = objects.get(key);
             if (object == null) {
                 throw new BucketException(Reason.NO_SUCH_OBJECT, key + " doesn't exist");
             }
@@ -178,7 +184,12 @@ byte[] object = objects.get(key);
         return call(() -> {
             keys.forEach(beforeDeleting);
             keys.stream().filter(undeletable.negate()).forEach(objects::remove);
-if (keys.stream().anyMatch(undeletable)) { throw new BucketException(Reason.DENIED, "protected", keys.stream().filter(undeletable).toList()); }
+            if (keys.stream().anyMatch(undeletable)) {
+                throw new BucketException(
+                        Reason.DENIED,
+                        "protected",
+                        keys.stream().filter(undeletable).toList());
+            }
             return null;
         });
     }

@@ -1,9 +1,9 @@
 package quire.http.admin;
 
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import quire.broker.Broker;
 import quire.feature.tiering.backup.OperatorErrand;
 import quire.model.metadata.AdminResult;
@@ -19,9 +19,11 @@ record BlockingErrand(Broker broker) implements OperatorErrand {
     }
 
     @Override
-public void pause(Duration time) { LockSupport.parkNanos(time.toNanos()); }
+    public void pause(Duration time) {
+        LockSupport.parkNanos(time.toNanos());
+    }
 
-@Override
+    @Override
     public AdminResult administer(RestoreStep command) {
         return broker.administer(List.of(command), COMMAND_MILLIS).join().getFirst();
     }

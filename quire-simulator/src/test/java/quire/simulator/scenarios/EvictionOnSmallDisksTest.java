@@ -1,12 +1,12 @@
 package quire.simulator.scenarios;
 
-import java.util.Collections;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket.Fault;
@@ -53,21 +53,21 @@ class EvictionOnSmallDisksTest extends TieringStory {
     }
 
     @Test
-void anObjectThatTheBucketRefusesIsUploadedAgainAndNotEvictedUnchecked() {
-write(20);
-awaitUploaded();
-String refused = objects().getFirst();
-watch.spoil(refused, false);
-bucket.deny(refused::equals);
+    void anObjectThatTheBucketRefusesIsUploadedAgainAndNotEvictedUnchecked() {
+        write(20);
+        awaitUploaded();
+        String refused = objects().getFirst();
+        watch.spoil(refused, false);
+        bucket.deny(refused::equals);
 
-int acknowledged = 20 + Collections.frequency(write(1000), Outcome.OK);
+        int acknowledged = 20 + Collections.frequency(write(1000), Outcome.OK);
 
-assertThat(objects()).doesNotContain(refused);
-assertThat(state().localStart(orders.id())).isGreaterThan(20);
-assertThat(orders.consumeAll()).hasSize(acknowledged);
-}
+        assertThat(objects()).doesNotContain(refused);
+        assertThat(state().localStart(orders.id())).isGreaterThan(20);
+        assertThat(orders.consumeAll()).hasSize(acknowledged);
+    }
 
-@Test
+    @Test
     void aFollowerWhoseDiskIsFullFreesWhatItsLeaderHasEvictedSince() {
         bucket.inject(Fault.UNAVAILABLE, 1);
         write(300);

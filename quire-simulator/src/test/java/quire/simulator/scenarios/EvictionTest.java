@@ -1,7 +1,7 @@
 package quire.simulator.scenarios;
 
-import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -75,38 +75,39 @@ class EvictionTest extends TieringStory {
     }
 
     @Test
-void anObjectWithOneDamagedByteIsUploadedAgainBeforeItsEviction() {
-List<String> texts = orders.fill(100);
-awaitUploaded();
-String damaged = objects().getFirst();
-requireNonNull(bucket.objects().get(damaged))[200] ^= 1;
+    void anObjectWithOneDamagedByteIsUploadedAgainBeforeItsEviction() {
+        List<String> texts = orders.fill(100);
+        awaitUploaded();
+        String damaged = objects().getFirst();
+        requireNonNull(bucket.objects().get(damaged))[200] ^= 1;
 
-awaitEvicted();
+        awaitEvicted();
 
-assertThat(objects()).doesNotContain(damaged);
-assertThat(orders.consumeAll()).isEqualTo(texts);
-}
+        assertThat(objects()).doesNotContain(damaged);
+        assertThat(orders.consumeAll()).isEqualTo(texts);
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(boolean wasItsLastMessageEvicted) {
-orders.fill(20);
-awaitEvicted();
-int read = 20 + orders.fill(wasItsLastMessageEvicted ? 0 : 5).size();
-int epoch = orders.route().clientEpoch(orders.row().epoch());
-bucket.inject(Fault.UNAVAILABLE, 1);
-restartAll();
-orders.fill(5);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(boolean wasItsLastMessageEvicted) {
+        orders.fill(20);
+        awaitEvicted();
+        int read = 20 + orders.fill(wasItsLastMessageEvicted ? 0 : 5).size();
+        int epoch = orders.route().clientEpoch(orders.row().epoch());
+        bucket.inject(Fault.UNAVAILABLE, 1);
+        restartAll();
+        orders.fill(5);
 
-assertThat(cluster.await(orders.epochEndVia(orders.leader(), epoch)).offset()).isEqualTo(read);
-}
+        assertThat(cluster.await(orders.epochEndVia(orders.leader(), epoch)).offset())
+                .isEqualTo(read);
+    }
 
-private void restartAll() {
-orders.replicas().forEach(SimulatedNode::restart);
-cluster.runFor(ofSeconds(10));
-}
+    private void restartAll() {
+        orders.replicas().forEach(SimulatedNode::restart);
+        cluster.runFor(ofSeconds(10));
+    }
 
-@Test
+    @Test
     void aBucketThatIsEmptiedLosesNothingThatIsStillLocal() {
         List<String> texts = orders.fill(100);
         cluster.runFor(ofSeconds(4));

@@ -120,8 +120,8 @@ public final class BackupFolder {
     /** Of this cluster's own, as many as one request takes. */
     CompletableFuture<Void> delete(List<BackupName> names) {
         return service.deleteWhatCanBe(names.reversed().stream()
-                        .limit(Bucket.MAX_KEYS)
-                        .map(name -> folder + name.text())
-                        .toList());
+                .limit(Bucket.MAX_KEYS)
+                .map(name -> folder + name.text())
+                .toList());
     }
 }

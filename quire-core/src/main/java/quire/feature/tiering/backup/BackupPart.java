@@ -1,17 +1,18 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.JournalRow;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import quire.feature.tiering.read.TierVerifier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.read.TierVerifier;
 import quire.model.JournalMessage;
 import quire.model.entry.Entry;
 import quire.model.entry.SealedPiece;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
@@ -50,27 +51,42 @@ public final class BackupPart implements JournalPart {
 
     @Override
     public void tick(@Nullable ControlLog log) {
-        if (node.cluster().audit().routesInDoubt()) { return; }
-if (log != null && log.isOpen()) {
-if (ofJournal == null) { ofJournal = new JournalBackups(node, journal, sequence, removals); }
-ofJournal.tick(log);
-}
-if (!savesCatalog(log)) { ofCatalog = null; return; }
-if (ofCatalog == null) { ofCatalog = new CatalogBackups(node, journal::nowMillis); }
-ofCatalog.tick();
-}
+        if (node.cluster().audit().routesInDoubt()) {
+            return;
+        }
+        if (log != null && log.isOpen()) {
+            if (ofJournal == null) {
+                ofJournal = new JournalBackups(node, journal, sequence, removals);
+            }
+            ofJournal.tick(log);
+        }
+        if (!savesCatalog(log)) {
+            ofCatalog = null;
+            return;
+        }
+        if (ofCatalog == null) {
+            ofCatalog = new CatalogBackups(node, journal::nowMillis);
+        }
+        ofCatalog.tick();
+    }
 
-/** It falls to journal 0's leader, unless that would seal it with another key than the operator has kept. */
-private boolean savesCatalog(@Nullable ControlLog log) {
-JournalRow row = journal.row();
-if (row.id() != 0 || !row.hasLeader()) { return false; }
-int saver = Stream.concat(Stream.of(row.leader()), row.inSync().stream().map(Member::node))
-.filter(node.service(BucketService.class)::hasUsualKey).findFirst().orElse(row.leader());
-return saver == journal.self().node() && (saver != row.leader() || log != null);
-}
+    /** It falls to journal 0's leader, unless that would seal it with another key than the operator has kept. */
+    private boolean savesCatalog(@Nullable ControlLog log) {
+        JournalRow row = journal.row();
+        if (row.id() != 0 || !row.hasLeader()) {
+            return false;
+        }
+        int saver = Stream.concat(Stream.of(row.leader()), row.inSync().stream().map(Member::node))
+                .filter(node.service(BucketService.class)::hasUsualKey)
+                .findFirst()
+                .orElse(row.leader());
+        return saver == journal.self().node() && (saver != row.leader() || log != null);
+    }
 
-@Override
-public void onLeadershipEnded() { ofJournal = null; }
+    @Override
+    public void onLeadershipEnded() {
+        ofJournal = null;
+    }
 
     @Override
     public void receive(Member from, JournalMessage message, @Nullable ControlLog log) {
@@ -120,9 +136,11 @@ public void onLeadershipEnded() { ofJournal = null; }
         if (!(ofJournal instanceof JournalBackups backups)) {
             return completedFuture(end);
         }
-        return new CopyVerifier(node, backups).first(from, isQuick).orElseGet(() -> backups.findLosses()
-                .thenCompose(_ -> ofCatalog == null ? completedFuture(null) : ofCatalog.findLoss())
-                .thenApply(_ -> end));
+        return new CopyVerifier(node, backups)
+                .first(from, isQuick)
+                .orElseGet(() -> backups.findLosses()
+                        .thenCompose(_ -> ofCatalog == null ? completedFuture(null) : ofCatalog.findLoss())
+                        .thenApply(_ -> end));
     }
 
     long oldestKeptPosition() {

@@ -1,20 +1,21 @@
 package quire.feature.tiering.backup;
 
-import quire.spi.Bucket;
-import quire.feature.tiering.bucket.BucketService;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import quire.spi.ControlLog;
-import quire.spi.JournalContext;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
-import quire.spi.NodeContext;
-import org.jspecify.annotations.Nullable;
-import quire.feature.tiering.object.ObjectName;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.Manifest.CopyObject;
+import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.object.ObjectName;
+import quire.spi.Bucket;
+import quire.spi.ControlLog;
+import quire.spi.JournalContext;
+import quire.spi.NodeContext;
 
 /** Deletes a journal's old backups and their copies while this node leads it. A listing that leaves backups out only makes it keep more. */
 final class BackupPruner {
@@ -44,35 +45,48 @@ final class BackupPruner {
 
     /** @param inUse the copies that the next backup may use */
     CompletableFuture<Void> prune(ControlLog log, Set<ObjectName> inUse) {
-        List<BackupName> old = BackupFolder.madeBy(known, journal.nowMillis() - bucket.settings().backupMillis());
+        List<BackupName> old = BackupFolder.madeBy(
+                known, journal.nowMillis() - bucket.settings().backupMillis());
         if (old.isEmpty() || old.getFirst().equals(oldestKept)) {
             return completedFuture(null);
         }
         // A deposed leader, or one that hasn't heard of an accepted loss, must delete nothing.
-        return node.barrier().sync().thenCombine(log.confirm(), Boolean::logicalAnd)
-                .thenComposeAsync(isCurrent -> isCurrent && !node.cluster().acceptedLosses().holdsDeletions() ? deleteAllButFirst(old, inUse) : completedFuture(null), node.engine());
+        return node.barrier()
+                .sync()
+                .thenCombine(log.confirm(), Boolean::logicalAnd)
+                .thenComposeAsync(
+                        isCurrent ->
+                                isCurrent && !node.cluster().acceptedLosses().holdsDeletions()
+                                        ? deleteAllButFirst(old, inUse)
+                                        : completedFuture(null),
+                        node.engine());
     }
 
     private CompletableFuture<Void> deleteAllButFirst(List<BackupName> old, Set<ObjectName> inUse) {
         List<BackupName> needless = old.subList(Math.max(1, old.size() - Bucket.MAX_KEYS), old.size());
         return folder.read(old.getFirst(), Manifest::read)
-                .thenCompose(oldest -> folder.delete(needless).thenCompose(_ -> deleteCopies(old.getFirst(), oldest, inUse)))
-                .thenRunAsync(() -> {
-                    needless.forEach(known::remove);
-                    oldestKept = old.getFirst();
-                }, node.engine());
+                .thenCompose(
+                        oldest -> folder.delete(needless).thenCompose(_ -> deleteCopies(old.getFirst(), oldest, inUse)))
+                .thenRunAsync(
+                        () -> {
+                            needless.forEach(known::remove);
+                            oldestKept = old.getFirst();
+                        },
+                        node.engine());
     }
 
     /** Each backup uses only its predecessor's copies and new ones, so one that the oldest had dropped is in none that is kept. */
     private CompletableFuture<Void> deleteCopies(BackupName name, Manifest oldest, Set<ObjectName> inUse) {
         Set<ObjectName> needed = oldest.copies().stream().map(CopyObject::name).collect(Collectors.toSet());
         String copies = ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
-        return BackupFolder.listAll(bucket.bucket(), copies).thenCompose(listed -> bucket.deleteWhatCanBe(listed.stream()
-                .flatMap(each -> ObjectName.parse(each.key()).stream())
-                .filter(copy -> copy.epoch() < name.epoch() || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
-                .filter(copy -> !needed.contains(copy) && !inUse.contains(copy))
-                .limit(Bucket.MAX_KEYS)
-                .map(ObjectName::key)
-                .toList()));
+        return BackupFolder.listAll(bucket.bucket(), copies)
+                .thenCompose(listed -> bucket.deleteWhatCanBe(listed.stream()
+                        .flatMap(each -> ObjectName.parse(each.key()).stream())
+                        .filter(copy -> copy.epoch() < name.epoch()
+                                || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
+                        .filter(copy -> !needed.contains(copy) && !inUse.contains(copy))
+                        .limit(Bucket.MAX_KEYS)
+                        .map(ObjectName::key)
+                        .toList()));
     }
 }

@@ -57,7 +57,7 @@ final class BackupRhythm {
     }
 
     void onSaved(BackupName name, boolean hasEveryChange) {
-unsavedSinceMillis = hasEveryChange ? Long.MAX_VALUE : unsavedSinceMillis;
+        unsavedSinceMillis = hasEveryChange ? Long.MAX_VALUE : unsavedSinceMillis;
         nextSaveMillis = name.steadyMillis() + times.everyMillis();
         trouble = "";
     }

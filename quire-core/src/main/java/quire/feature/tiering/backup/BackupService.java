@@ -12,7 +12,6 @@ import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.write.Slots;
 import quire.feature.tiering.write.UploadService;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Restoration;
 import quire.model.metadata.Topology;
 import quire.spi.JournalContext;

@@ -15,9 +15,11 @@ record BackupTimes(long everyMillis, long keptMillis) {
     }
 
     /** After half a minute of copying, a backup goes ahead without the partitions that aren't done. */
-long copyingMillis() { return Math.max(5L * Ticks.MILLIS, everyMillis / 10); }
+    long copyingMillis() {
+        return Math.max(5L * Ticks.MILLIS, everyMillis / 10);
+    }
 
-/** Twenty minutes, which is twice as far as a restore goes back unless backups have failed. */
+    /** Twenty minutes, which is twice as far as a restore goes back unless backups have failed. */
     long removalsKeptMillis() {
         return 4 * everyMillis;
     }

@@ -1,7 +1,5 @@
 package quire.feature.tiering.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,6 +7,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
 import quire.model.metadata.ClusterState;
 import quire.spi.NodeContext;
@@ -23,7 +23,7 @@ final class CatalogBackups {
     private final BackupRhythm rhythm;
     private long savedVersion = -1;
     private long pruneAtMillis;
-private @Nullable BackupName latest;
+    private @Nullable BackupName latest;
     private boolean mayHaveOld = true;
 
     CatalogBackups(NodeContext node, LongSupplier clock) {
@@ -48,7 +48,8 @@ private @Nullable BackupName latest;
         }
         if (clock.getAsLong() >= pruneAtMillis) {
             pruneAtMillis = clock.getAsLong() + times.pruneMillis();
-            rhythm.run(() -> findLoss().thenCompose(_ -> mayHaveOld ? whenCurrent(this::prune) : completedFuture(null)));
+            rhythm.run(
+                    () -> findLoss().thenCompose(_ -> mayHaveOld ? whenCurrent(this::prune) : completedFuture(null)));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
             rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
@@ -56,11 +57,12 @@ private @Nullable BackupName latest;
     }
 
     /** Has the backup made again if the bucket has lost it. */
-CompletableFuture<Void> findLoss() {
-return folder.readAny(Stream.ofNullable(latest).toList(), _ -> true).thenAcceptAsync(found -> savedVersion = found.isPresent() ? savedVersion : -1, node.engine());
-}
+    CompletableFuture<Void> findLoss() {
+        return folder.readAny(Stream.ofNullable(latest).toList(), _ -> true)
+                .thenAcceptAsync(found -> savedVersion = found.isPresent() ? savedVersion : -1, node.engine());
+    }
 
-private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> step) {
+    private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> step) {
         return node.barrier()
                 .sync()
                 .thenCompose(isCurrent ->
@@ -75,7 +77,10 @@ private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> st
         SavedCatalog saved = SavedCatalog.of(
                 cluster, bucket.catalogSecret().length > 0, Math.max(0, name.wallMillis() - askedAtMillis));
         return folder.write(name, saved::write)
-                .thenAcceptAsync(written -> { latest = written; savedVersion = name.position();
+                .thenAcceptAsync(
+                        written -> {
+                            latest = written;
+                            savedVersion = name.position();
                             mayHaveOld = true;
                             rhythm.onSaved(name, true);
                         },

@@ -1,36 +1,27 @@
 package quire.feature.tiering.backup;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.HashSet;
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.bucket.BucketService;
-import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.SealedPiece;
 import quire.partition.Partition;
-import quire.spi.Bucket;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
@@ -41,7 +32,7 @@ import quire.spi.PieceView;
  * An idle journal in a busy cluster is saved again, since only that shows a restore that it lacks nothing.
  */
 final class JournalBackups {
-private static final Logger LOG = LoggerFactory.getLogger(JournalBackups.class);
+    private static final Logger LOG = LoggerFactory.getLogger(JournalBackups.class);
 
     /** A step of a listing takes 1,024 pieces with the usual blocks, and so about a millisecond. */
     private static final int BLOCK_BYTES_PER_PIECE = 1024;
@@ -54,18 +45,17 @@ private static final Logger LOG = LoggerFactory.getLogger(JournalBackups.class);
     private final BackupRhythm rhythm;
     private final ForeignCopies foreignCopies;
     private final RemovalLog removals;
-private final BackupPruner pruner;
-private final LateCopies lateCopies = new LateCopies();
+    private final BackupPruner pruner;
+    private final LateCopies lateCopies = new LateCopies();
     private final int epoch;
     private final long epochId;
     private final AtomicLong sequence;
     private WallTimes wallTimes;
     private boolean hasListed;
 
-/** Found since the latest backup began. */
-private final Set<ObjectName> lostCopies = new HashSet<>();
+    /** Found since the latest backup began. */
+    private final Set<ObjectName> lostCopies = new HashSet<>();
 
-    
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
 
     private long previousPosition;
@@ -77,7 +67,7 @@ private final Set<ObjectName> lostCopies = new HashSet<>();
     private @Nullable BackupName latest;
 
     JournalBackups(NodeContext node, JournalContext journal, AtomicLong sequence, RemovalLog removals) {
-this.removals = removals;
+        this.removals = removals;
         this.node = node;
         this.journal = journal;
         this.sequence = sequence;
@@ -89,12 +79,13 @@ this.removals = removals;
         this.epoch = journal.replica().state().epoch();
         this.epochId = journal.replica().state().epochId(epoch);
         this.pruner = new BackupPruner(node, journal, folder);
-this.wallTimes = WallTimes.NONE.with(journal.nowMillis(), bucket.earliestWallMillis());
+        this.wallTimes = WallTimes.NONE.with(journal.nowMillis(), bucket.earliestWallMillis());
         this.foreignCopies = new ForeignCopies(node, journal, times, rhythm::hurry);
     }
 
     private BackupName nameOfNow() {
-        return new BackupName(epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
+        return new BackupName(
+                epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
     }
 
     boolean isSavedOrGone(long copyId) {
@@ -113,10 +104,16 @@ this.wallTimes = WallTimes.NONE.with(journal.nowMillis(), bucket.earliestWallMil
         return rhythm;
     }
 
-    long oldestKeptPosition() { return pruner.oldestKeptPosition(); }
+    long oldestKeptPosition() {
+        return pruner.oldestKeptPosition();
+    }
 
-/** A bucket that fails holds up no cleaning. */
-boolean holdsCleaningOf(long partitionId) { return lateCopies.holdsCleaningOf(partitionId) && bucket.mayWrite() && bucket.trouble().isEmpty(); }
+    /** A bucket that fails holds up no cleaning. */
+    boolean holdsCleaningOf(long partitionId) {
+        return lateCopies.holdsCleaningOf(partitionId)
+                && bucket.mayWrite()
+                && bucket.trouble().isEmpty();
+    }
 
     void tick(ControlLog log) {
         long now = journal.nowMillis();
@@ -133,44 +130,60 @@ boolean holdsCleaningOf(long partitionId) { return lateCopies.holdsCleaningOf(pa
         } else if (now >= pruneAtMillis) {
             pruneAtMillis = now + times.pruneMillis();
             if (savedPosition >= 0) {
-rhythm.run(() -> findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.namesInUse()), node.engine()));
-}
-} else if (isDue) {
-            rhythm.run(() -> node.service(BackupService.class).slots.run(() -> findLostCopies().thenCompose(_ -> save(log))));
+                rhythm.run(() ->
+                        findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.namesInUse()), node.engine()));
+            }
+        } else if (isDue) {
+            rhythm.run(() -> node.service(BackupService.class)
+                    .slots
+                    .run(() -> findLostCopies().thenCompose(_ -> save(log))));
         }
     }
 
     private CompletableFuture<Void> findEarlier() {
         record Earlier(Manifest.Legacy legacy, long doubtMillis) {}
-        return folder.list().thenCompose(names -> folder.readAny(names.stream().limit(1).toList(), in -> {
-                    Manifest manifest = Manifest.read(in);
-                    return new Earlier(manifest.legacy(), manifest.doubtMillis());
-                })
-                .thenAcceptAsync(read -> {
-                    names.forEach(pruner::add);
-                    hasListed = true;
-                    read.ifPresent(found -> wallTimes = wallTimes.withBackups(names, found.name(), found.contents().doubtMillis));
-                    // After an accepted loss, its copies may hold other batches than the journal now has at their offsets.
-                    long lossEpoch = Math.max(journal.row().lossEpoch(), node.cluster().lineage().era().number());
-                    read.filter(found -> found.name().epoch() >= lossEpoch).ifPresent(found -> remember(found.name(), found.contents().legacy));
-                }, node.engine()));
+        return folder.list()
+                .thenCompose(names -> folder.readAny(names.stream().limit(1).toList(), in -> {
+                            Manifest manifest = Manifest.read(in);
+                            return new Earlier(manifest.legacy(), manifest.doubtMillis());
+                        })
+                        .thenAcceptAsync(
+                                read -> {
+                                    names.forEach(pruner::add);
+                                    hasListed = true;
+                                    read.ifPresent(found -> wallTimes =
+                                            wallTimes.withBackups(names, found.name(), found.contents().doubtMillis));
+                                    // After an accepted loss, its copies may hold other batches than the journal now
+                                    // has at their offsets.
+                                    long lossEpoch = Math.max(
+                                            journal.row().lossEpoch(),
+                                            node.cluster().lineage().era().number());
+                                    read.filter(found -> found.name().epoch() >= lossEpoch)
+                                            .ifPresent(found -> remember(found.name(), found.contents().legacy));
+                                },
+                                node.engine()));
     }
 
     /** Has the backup made again if the bucket has lost its manifest or any of its copies. */
     CompletableFuture<Void> findLosses() {
         List<BackupName> own = Stream.ofNullable(latest).toList();
-        return folder.readAny(own, _ -> true).thenComposeAsync(found -> {
-            if (found.isEmpty()) {
-                rhythm.hurry();
-            }
-            return findLostCopies();
-        }, node.engine());
+        return folder.readAny(own, _ -> true)
+                .thenComposeAsync(
+                        found -> {
+                            if (found.isEmpty()) {
+                                rhythm.hurry();
+                            }
+                            return findLostCopies();
+                        },
+                        node.engine());
     }
 
     private CompletableFuture<Void> findLostCopies() {
         Set<ObjectName> unseen = previous.namesInUse();
-        return unseen.isEmpty() ? completedFuture(null)
-                : SavedObjects.removePresent(unseen, _ -> bucket.bucket()).thenRunAsync(() -> copyAgain(unseen), node.engine());
+        return unseen.isEmpty()
+                ? completedFuture(null)
+                : SavedObjects.removePresent(unseen, _ -> bucket.bucket())
+                        .thenRunAsync(() -> copyAgain(unseen), node.engine());
     }
 
     List<CopyObject> savedCopies() {
@@ -179,7 +192,11 @@ rhythm.run(() -> findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.n
 
     void copyAgain(Set<ObjectName> lost) {
         if (lostCopies.addAll(lost)) {
-            LOG.warn("The bucket has lost or damaged {} of journal {}'s backups' copies, such as {}. They are made again.", lost.size(), journal.id(), lost.iterator().next());
+            LOG.warn(
+                    "The bucket has lost or damaged {} of journal {}'s backups' copies, such as {}. They are made again.",
+                    lost.size(),
+                    journal.id(),
+                    lost.iterator().next());
             rhythm.hurry();
         }
     }
@@ -212,8 +229,6 @@ rhythm.run(() -> findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.n
         return log.isOpen() && journal.replica().state().epoch() == epoch;
     }
 
-    
-
     private CompletableFuture<Void> listAndSave(ControlLog log, long ledAtMillis) {
         long version = node.cluster().version();
         UploadService uploads = node.service(UploadService.class);
@@ -241,13 +256,17 @@ rhythm.run(() -> findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.n
         BackupName name = nameOfNow();
         rhythm.onBegun();
         previous = previous.without(lostCopies);
-lostCopies.clear();
-Manifest.Legacy before = previous;
-long earliestMillis = bucket.earliestWallMillis();
-boolean mayTellMore = node.cluster().versions().allows(2);
-var snapshot = ManifestDraft.Snapshot.of(journal, listing, foreignCopies.waiting(listing.cleanedPieces(), before),
-mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0, mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
-WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
+        lostCopies.clear();
+        Manifest.Legacy before = previous;
+        long earliestMillis = bucket.earliestWallMillis();
+        boolean mayTellMore = node.cluster().versions().allows(2);
+        var snapshot = ManifestDraft.Snapshot.of(
+                journal,
+                listing,
+                foreignCopies.waiting(listing.cleanedPieces(), before),
+                mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0,
+                mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
+        WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
         long stillCompleteMillis = stillCompleteMillis();
         LongUnaryOperator completeMillis = lackedSinceMillis -> lackedSinceMillis == Long.MAX_VALUE
                 ? ledAtMillis
@@ -263,20 +282,27 @@ WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
         var copier = new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), missing);
         long endNanos = node.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(times.copyingMillis());
         return copier.run(() -> node.elapsedNanos() - endNanos < 0)
-                .thenComposeAsync(_ -> {
-                    Manifest manifest = draft.completedBy(copier.made, sequence.get(), copier.late());
-                    return folder.write(name, manifest::write).thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy()));
-                }, bucket.worker())
-                .whenCompleteAsync((written, _) -> {
-                    if (lateCopies.update(missing, copier.late()) || copier.hasMore()) {
-                        rhythm.hurry();
-                    }
-                    if (written != null) {
-                        onSaved(written.name(), written.contents(), version);
-                    }
-                    previous = previous.withCopies(draft.copiesWith(copier.made));
-                    tidyAtMillis = written != null && lateCopies.isEmpty() ? draft.tidyAtMillis() : name.steadyMillis();
-                }, node.engine())
+                .thenComposeAsync(
+                        _ -> {
+                            Manifest manifest = draft.completedBy(copier.made, sequence.get(), copier.late());
+                            return folder.write(name, manifest::write)
+                                    .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy()));
+                        },
+                        bucket.worker())
+                .whenCompleteAsync(
+                        (written, _) -> {
+                            if (lateCopies.update(missing, copier.late()) || copier.hasMore()) {
+                                rhythm.hurry();
+                            }
+                            if (written != null) {
+                                onSaved(written.name(), written.contents(), version);
+                            }
+                            previous = previous.withCopies(draft.copiesWith(copier.made));
+                            tidyAtMillis = written != null && lateCopies.isEmpty()
+                                    ? draft.tidyAtMillis()
+                                    : name.steadyMillis();
+                        },
+                        node.engine())
                 .thenAccept(_ -> {});
     }
 
@@ -297,6 +323,4 @@ WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
                 epochId,
                 sequence.getAndIncrement());
     }
-
-    
 }

@@ -1,10 +1,10 @@
 package quire.feature.tiering.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.ManifestDraft.Uncopied;
 
 /**
@@ -19,14 +19,21 @@ final class LateCopies {
     /** Returns whether any is newly late. */
     boolean update(List<Uncopied> missing, Set<Long> late) {
         Map<Long, Late> before = byPartition;
-        byPartition = missing.stream().filter(each -> late.contains(each.partitionId())).collect(Collectors.toMap(Uncopied::partitionId, each -> new Late(each.generation(), each.bytes(), isGaining(each, before.get(each.partitionId())))));
+        byPartition = missing.stream()
+                .filter(each -> late.contains(each.partitionId()))
+                .collect(Collectors.toMap(
+                        Uncopied::partitionId,
+                        each -> new Late(
+                                each.generation(), each.bytes(), isGaining(each, before.get(each.partitionId())))));
         return !before.keySet().containsAll(late);
     }
 
     /** A cleaning that was already under way makes the copying begin again, which says nothing of its pace. */
-private static boolean isGaining(Uncopied now, @Nullable Late before) { return before == null || before.generation != now.generation() || now.bytes() < before.missingBytes; }
+    private static boolean isGaining(Uncopied now, @Nullable Late before) {
+        return before == null || before.generation != now.generation() || now.bytes() < before.missingBytes;
+    }
 
-boolean isEmpty() {
+    boolean isEmpty() {
         return byPartition.isEmpty();
     }
 

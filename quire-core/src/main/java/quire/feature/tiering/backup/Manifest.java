@@ -3,14 +3,14 @@ package quire.feature.tiering.backup;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
@@ -46,15 +46,21 @@ record Manifest(
         @Since(2) long doubtMillis,
         @Since(2) Removals removals) {
     /** @param extents all that it has, whether or not they are still wanted, unless it {@link #isExcerpt} */
-record CopyObject(long madeMillis, List<Extent> extents) {
-/** Empty if none of its extents is wanted. */
-Optional<CopyObject> excerpt(Predicate<PieceKey> isWanted) {
-List<Extent> wanted = extents.stream().filter(extent -> isWanted.test(extent.piece())).toList();
-return wanted.isEmpty() ? Optional.empty() : Optional.of(wanted.size() == extents.size() ? this : new CopyObject(0, wanted));
-}
+    record CopyObject(long madeMillis, List<Extent> extents) {
+        /** Empty if none of its extents is wanted. */
+        Optional<CopyObject> excerpt(Predicate<PieceKey> isWanted) {
+            List<Extent> wanted = extents.stream()
+                    .filter(extent -> isWanted.test(extent.piece()))
+                    .toList();
+            return wanted.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(wanted.size() == extents.size() ? this : new CopyObject(0, wanted));
+        }
 
-/** What else it holds is unknown, so it is copied afresh. */
-boolean isExcerpt() { return madeMillis == 0; }
+        /** What else it holds is unknown, so it is copied afresh. */
+        boolean isExcerpt() {
+            return madeMillis == 0;
+        }
 
         ObjectName name() {
             return extents.getFirst().place().object();
@@ -81,7 +87,12 @@ boolean isExcerpt() { return madeMillis == 0; }
      * @param saved the copies as that backup lists them
      * @param copies those that the next may use, with any that have been made since
      */
-    record Legacy(long completeMillis, Map<Long, SavedPiece> whole, LongSet tieredPartitions, List<CopyObject> saved, List<CopyObject> copies) {
+    record Legacy(
+            long completeMillis,
+            Map<Long, SavedPiece> whole,
+            LongSet tieredPartitions,
+            List<CopyObject> saved,
+            List<CopyObject> copies) {
         static final Legacy NONE = new Legacy(0, Map.of(), LongSet.of(), List.of(), List.of());
 
         Legacy withCopies(List<CopyObject> usable) {
@@ -90,11 +101,18 @@ boolean isExcerpt() { return madeMillis == 0; }
 
         Legacy without(Set<ObjectName> lost) {
             Predicate<CopyObject> isLeft = copy -> !lost.contains(copy.name());
-            return new Legacy(completeMillis, whole, tieredPartitions, saved.stream().filter(isLeft).toList(), copies.stream().filter(isLeft).toList());
+            return new Legacy(
+                    completeMillis,
+                    whole,
+                    tieredPartitions,
+                    saved.stream().filter(isLeft).toList(),
+                    copies.stream().filter(isLeft).toList());
         }
 
         Set<ObjectName> namesInUse() {
-            return Stream.concat(saved.stream(), copies.stream()).map(CopyObject::name).collect(Collectors.toCollection(LinkedHashSet::new));
+            return Stream.concat(saved.stream(), copies.stream())
+                    .map(CopyObject::name)
+                    .collect(Collectors.toCollection(LinkedHashSet::new));
         }
 
         @Nullable
@@ -120,8 +138,10 @@ boolean isExcerpt() { return madeMillis == 0; }
                         || copiedEnds.getOrDefault(new PieceKey(saved.id(), saved.bornMillis()), -1L)
                                 == saved.extent().endOffset())
                 .collect(Collectors.toMap(SavedPiece::id, saved -> saved, (first, _) -> first));
-        LongSet tiered = LongOpenHashSet.toSet(pieces.stream().filter(saved -> !saved.extent().isEmpty() && !whole.containsKey(saved.id())).mapToLong(saved -> PieceIds.partitionOf(saved.id())));
-return new Legacy(completeMillis, whole, tiered, copies, copies);
+        LongSet tiered = LongOpenHashSet.toSet(pieces.stream()
+                .filter(saved -> !saved.extent().isEmpty() && !whole.containsKey(saved.id()))
+                .mapToLong(saved -> PieceIds.partitionOf(saved.id())));
+        return new Legacy(completeMillis, whole, tiered, copies, copies);
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {
@@ -129,10 +149,11 @@ return new Legacy(completeMillis, whole, tiered, copies, copies);
     }
 
     Manifest withPieces(List<SavedPiece> saved, long completeBeforeMillis) {
-return new Manifest(completeBeforeMillis, nextSequence, tiers, recent, saved, copies, entries, doubtMillis, removals);
-}
+        return new Manifest(
+                completeBeforeMillis, nextSequence, tiers, recent, saved, copies, entries, doubtMillis, removals);
+    }
 
-static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
+    static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
         Map<PieceKey, SavedPiece> byKey = new TreeMap<>();
         pieces.forEach(piece -> byKey.put(new PieceKey(piece.id(), piece.bornMillis()), piece));
         return byKey;

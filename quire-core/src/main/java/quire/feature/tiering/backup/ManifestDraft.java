@@ -1,11 +1,11 @@
 package quire.feature.tiering.backup;
 
-import java.util.Set;
-import java.util.Comparator;
-import java.util.Objects;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -21,7 +21,6 @@ import quire.feature.tiering.state.Tiers;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
 import quire.model.entry.SavedPiece;
-import quire.model.entry.SealedPiece;
 import quire.model.entry.Section;
 import quire.model.metadata.Topic;
 import quire.partition.JournalState;
@@ -50,16 +49,16 @@ final class ManifestDraft {
     private final List<CopyObject> kept = new ArrayList<>();
     private final Manifest manifest;
     private final Map<Long, Removals.Removal> removals = new TreeMap<>();
-private long tidyAtMillis = Long.MAX_VALUE;
+    private long tidyAtMillis = Long.MAX_VALUE;
 
     record Missing(PieceKey piece, long from, long to) {}
 
-/**
- * All that is missing of one partition, in the order of its pieces and offsets.
- *
- * @param generation changes with each cleaning
- */
-record Uncopied(long partitionId, long generation, long bytes, List<Missing> ranges) {}
+    /**
+     * All that is missing of one partition, in the order of its pieces and offsets.
+     *
+     * @param generation changes with each cleaning
+     */
+    record Uncopied(long partitionId, long generation, long bytes, List<Missing> ranges) {}
 
     /**
      * A journal at one position, for another thread to read.
@@ -73,9 +72,16 @@ record Uncopied(long partitionId, long generation, long bytes, List<Missing> ran
             Map<Long, Long> leftOut,
             TierEntry.Restored tiers,
             List<List<Extent>> recent,
-            List<Section> entries, long doubtMillis, Removals removals) {
+            List<Section> entries,
+            long doubtMillis,
+            Removals removals) {
         /** For the engine thread, right after the listing's last step. */
-        static Snapshot of(JournalContext journal, PieceListing listing, List<Partition> leftOut, long doubtMillis, Removals removals) {
+        static Snapshot of(
+                JournalContext journal,
+                PieceListing listing,
+                List<Partition> leftOut,
+                long doubtMillis,
+                Removals removals) {
             JournalState state = journal.replica().state();
             Tiers tiers = state.machine(Tiers.TYPE);
             return new Snapshot(
@@ -85,7 +91,9 @@ record Uncopied(long partitionId, long generation, long bytes, List<Missing> ran
                     leftOut.stream().collect(Collectors.toMap(Partition::id, Partition::bornMillis)),
                     tiers.forBackup(),
                     tiers.map().recent(),
-                    state.entriesForBackup(), doubtMillis, removals);
+                    state.entriesForBackup(),
+                    doubtMillis,
+                    removals);
         }
 
         /** The journal time of the oldest batch that the backup will lack, or {@code Long.MAX_VALUE}. */
@@ -108,7 +116,7 @@ record Uncopied(long partitionId, long generation, long bytes, List<Missing> ran
         this.journal = snapshot.journal;
         this.nowMillis = snapshot.nowMillis;
         this.times = BackupTimes.of(settings);
-snapshot.removals.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
+        snapshot.removals.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
         listing.pieces().stream()
                 .filter(piece -> !snapshot.leftOut.containsKey(piece.whole().id()))
                 .forEach(this::add);
@@ -120,21 +128,27 @@ snapshot.removals.latest().forEach(removal -> removals.put(removal.topicNumber()
                 snapshot.recent,
                 pieces,
                 kept,
-                snapshot.entries, snapshot.doubtMillis, snapshot.removals.equals(Removals.UNKNOWN) ? Removals.UNKNOWN : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values())));
+                snapshot.entries,
+                snapshot.doubtMillis,
+                snapshot.removals.equals(Removals.UNKNOWN)
+                        ? Removals.UNKNOWN
+                        : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values())));
     }
 
     private void add(Listed listed) {
         SavedPiece piece = listed.whole();
-long number = Topic.numberOf(piece.id());
+        long number = Topic.numberOf(piece.id());
         if (!(listed.topic() instanceof Topic topic)) {
             // The metadata may have yet to tell of it.
             tidyAtMillis = nowMillis;
-if (listing.isDeleted(number)) { removals.put(number, new Removals.Removal(number, nowMillis, true, 0)); }
-return;
+            if (listing.isDeleted(number)) {
+                removals.put(number, new Removals.Removal(number, nowMillis, true, 0));
+            }
+            return;
         }
         PieceKey key = listed.key();
-SavedPiece saved = listed.upToTieredEnd(journal);
-long end = saved.extent().endOffset();
+        SavedPiece saved = listed.upToTieredEnd(journal);
+        long end = saved.extent().endOffset();
         // Its topic has stopped being compacted, and its uploads have yet to catch up.
         boolean wouldShrink =
                 previous.of(key) instanceof SavedPiece before && before.extent().endOffset() > end;
@@ -143,12 +157,15 @@ long end = saved.extent().endOffset();
                 || topic.cleanup().compacts()
                 || PieceIds.isCopy(piece.id())) {
             saved = listed.upToEnd(journal);
-untiered.put(key, new OffsetRange(piece.id(), end, saved.extent().endOffset()));
-}
+            untiered.put(key, new OffsetRange(piece.id(), end, saved.extent().endOffset()));
+        }
         long unsavedBytes = piece.bytesEver() - saved.bytesEver();
-removals.computeIfPresent(number, (_, last) -> new Removals.Removal(number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
-pieces.add(saved);
-}
+        removals.computeIfPresent(
+                number,
+                (_, last) -> new Removals.Removal(
+                        number, last.timeMillis(), last.isTopicDeleted(), Math.max(unsavedBytes, last.unsavedBytes())));
+        pieces.add(saved);
+    }
 
     /** One that is small or partly dead is copied afresh in time, which keeps the list short and erases what was deleted. */
     private void keepIfWorthIt(CopyObject object, int objectBytes) {
@@ -179,17 +196,20 @@ pieces.add(saved);
     }
 
     /** The smallest first, so that a large table holds up no other. */
-List<Uncopied> missing() {
+    List<Uncopied> missing() {
         Map<PieceKey, List<Extent>> copied = kept.stream()
                 .flatMap(object -> object.extents().stream())
                 .sorted(Extent.ORDER)
                 .collect(Collectors.groupingBy(Extent::piece));
         Map<Long, Uncopied> byPartition = new TreeMap<>();
-Map<Long, Long> generations = untiered.keySet().stream().collect(Collectors.toMap(piece -> PieceIds.partitionOf(piece.pieceId()), PieceKey::bornMillis, Math::max));
+        Map<Long, Long> generations = untiered.keySet().stream()
+                .collect(Collectors.toMap(
+                        piece -> PieceIds.partitionOf(piece.pieceId()), PieceKey::bornMillis, Math::max));
         untiered.forEach((piece, wanted) -> {
             Listed listed = Objects.requireNonNull(listing.find(piece));
             List<Missing> ranges = new ArrayList<>();
-            long bytes = listed.whole().extent().retainedBytes() - listed.tiered().liveBytes();
+            long bytes =
+                    listed.whole().extent().retainedBytes() - listed.tiered().liveBytes();
             long from = wanted.from();
             for (Extent extent : copied.getOrDefault(piece, List.of())) {
                 ranges.add(new Missing(piece, from, extent.span().baseOffset()));
@@ -200,11 +220,20 @@ Map<Long, Long> generations = untiered.keySet().stream().collect(Collectors.toMa
             ranges.removeIf(range -> range.from() >= range.to());
             if (!ranges.isEmpty()) {
                 long id = PieceIds.partitionOf(piece.pieceId());
-                byPartition.merge(id, new Uncopied(id, generations.getOrDefault(id, 0L), bytes, ranges), (first, next) -> new Uncopied(id, first.generation, first.bytes + next.bytes,
-                        Stream.concat(first.ranges.stream(), next.ranges.stream()).toList()));
+                byPartition.merge(
+                        id,
+                        new Uncopied(id, generations.getOrDefault(id, 0L), bytes, ranges),
+                        (first, next) -> new Uncopied(
+                                id,
+                                first.generation,
+                                first.bytes + next.bytes,
+                                Stream.concat(first.ranges.stream(), next.ranges.stream())
+                                        .toList()));
             }
         });
-        return byPartition.values().stream().sorted(Comparator.comparingLong(Uncopied::bytes)).toList();
+        return byPartition.values().stream()
+                .sorted(Comparator.comparingLong(Uncopied::bytes))
+                .toList();
     }
 
     List<CopyObject> copiesWith(List<CopyObject> added) {

@@ -16,7 +16,7 @@ public interface OperatorErrand {
 
     AdminResult administer(RestoreStep command);
 
-void pause(Duration time);
+    void pause(Duration time);
 
     default void order(RestoreStep command) {
         AdminResult result = administer(command);

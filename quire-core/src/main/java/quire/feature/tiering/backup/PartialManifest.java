@@ -1,25 +1,25 @@
 package quire.feature.tiering.backup;
 
-import java.util.concurrent.CancellationException;
-import java.util.stream.Collectors;
-import quire.feature.tiering.object.Extent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import quire.feature.tiering.object.ObjectName;
 import java.util.Objects;
 import java.util.Optional;
-import quire.model.PieceIds;
-import quire.feature.tiering.object.PieceKey;
-import java.util.function.Predicate;
-import quire.model.entry.SavedPiece;
 import java.util.Set;
-import quire.feature.tiering.object.Span;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import quire.model.metadata.Topic;
+import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.backup.PieceListing.Listed;
+import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.object.Span;
+import quire.model.PieceIds;
+import quire.model.entry.SavedPiece;
+import quire.model.metadata.Topic;
 
 /**
  * Lets a backup go ahead though some partitions' copies aren't finished. Those stay as the previous backup has them, and the backup
@@ -29,22 +29,33 @@ import quire.feature.tiering.backup.PieceListing.Listed;
  */
 record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previous, Set<Long> late) {
     Manifest applyTo(Manifest draft) {
-        Map<PieceKey, SavedPiece> carried = Manifest.byKey(previous.whole().values().stream().filter(this::isLate).toList());
+        Map<PieceKey, SavedPiece> carried = Manifest.byKey(
+                previous.whole().values().stream().filter(this::isLate).toList());
         List<CopyObject> theirCopies = excerpts(previous.saved(), carried::containsKey);
-        Map<PieceKey, List<Extent>> theirExtents = theirCopies.stream().flatMap(copy -> copy.extents().stream())
-                .sorted(Extent.ORDER).collect(Collectors.groupingBy(Extent::piece));
-        carried.forEach((key, saved) -> require(isCovered(saved, listing.find(key), theirExtents.getOrDefault(key, List.of())), saved));
+        Map<PieceKey, List<Extent>> theirExtents = theirCopies.stream()
+                .flatMap(copy -> copy.extents().stream())
+                .sorted(Extent.ORDER)
+                .collect(Collectors.groupingBy(Extent::piece));
+        carried.forEach((key, saved) ->
+                require(isCovered(saved, listing.find(key), theirExtents.getOrDefault(key, List.of())), saved));
 
         Map<Long, SavedPiece> pieces = new LinkedHashMap<>();
-        draft.pieces().stream().flatMap(saved -> isLate(saved) ? withoutCopies(saved).stream() : Stream.of(saved))
+        draft.pieces().stream()
+                .flatMap(saved -> isLate(saved) ? withoutCopies(saved).stream() : Stream.of(saved))
                 .forEachOrdered(saved -> pieces.put(saved.id(), saved));
         carried.values().forEach(saved -> pieces.put(saved.id(), saved));
 
         // A piece's extents must never overlap, so a carried one has only those that it had.
         Map<ObjectName, CopyObject> copies = new LinkedHashMap<>();
         Stream.concat(theirCopies.stream(), excerpts(draft.copies(), key -> !carried.containsKey(key)).stream())
-                .forEachOrdered(copy -> copies.merge(copy.name(), copy, (one, other) -> new CopyObject(0,
-                        Stream.concat(one.extents().stream(), other.extents().stream()).sorted(Extent.ORDER).toList())));
+                .forEachOrdered(copy -> copies.merge(
+                        copy.name(),
+                        copy,
+                        (one, other) -> new CopyObject(
+                                0,
+                                Stream.concat(one.extents().stream(), other.extents().stream())
+                                        .sorted(Extent.ORDER)
+                                        .toList())));
         long nextSequence = draft.nextSequence();
         for (CopyObject usable : draft.copies()) {
             if (!(copies.get(usable.name()) instanceof CopyObject listed)) {
@@ -54,7 +65,8 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
                 copies.put(usable.name(), usable);
             }
         }
-        return draft.withPieces(List.copyOf(pieces.values()), Math.min(draft.completeMillis(), previous.completeMillis()))
+        return draft.withPieces(
+                        List.copyOf(pieces.values()), Math.min(draft.completeMillis(), previous.completeMillis()))
                 .withCopies(List.copyOf(copies.values()), nextSequence);
     }
 
@@ -69,9 +81,13 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
     /** A piece that the previous backup had no copies of is cut where its uploads end, or left out if it has been cleaned. */
     private Optional<SavedPiece> withoutCopies(SavedPiece saved) {
         Listed now = Objects.requireNonNull(listing.find(new PieceKey(saved.id(), saved.bornMillis())));
-        boolean isRewritten = saved.piece().lastCopy() != null || PieceIds.isCopy(saved.id()) || Objects.requireNonNull(now.topic()).name().equals(Topic.GROUPS);
-require(!isRewritten || !previous.tieredPartitions().contains(PieceIds.partitionOf(saved.id())), saved);
-return isRewritten || previous.of(now.key()) != null ? Optional.empty() : Optional.of(now.upToTieredEnd(journal));
+        boolean isRewritten = saved.piece().lastCopy() != null
+                || PieceIds.isCopy(saved.id())
+                || Objects.requireNonNull(now.topic()).name().equals(Topic.GROUPS);
+        require(!isRewritten || !previous.tieredPartitions().contains(PieceIds.partitionOf(saved.id())), saved);
+        return isRewritten || previous.of(now.key()) != null
+                ? Optional.empty()
+                : Optional.of(now.upToTieredEnd(journal));
     }
 
     /** Whether today's map and those extents have each of its offsets just once. */

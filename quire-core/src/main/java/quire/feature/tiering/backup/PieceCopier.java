@@ -1,25 +1,26 @@
 package quire.feature.tiering.backup;
 
-import java.util.ArrayDeque;
-import quire.feature.tiering.bucket.BucketService;
-import quire.model.entry.CommittedBatch;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import quire.feature.tiering.write.LocalBatches;
-import quire.feature.tiering.object.ObjectName;
-import quire.feature.tiering.object.ObjectWriter;
-import quire.spi.ReplicaView;
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.Comparator;
 import java.util.HashSet;
-import quire.model.PieceIds;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.backup.ManifestDraft.Missing;
 import quire.feature.tiering.backup.ManifestDraft.Uncopied;
+import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectWriter;
+import quire.feature.tiering.write.LocalBatches;
+import quire.model.PieceIds;
+import quire.model.entry.CommittedBatch;
+import quire.spi.ReplicaView;
 
 /**
  * Copies ranges of untiered pieces from the disk into objects, one object at a time, until its time is up. It gives up a partition that
@@ -43,7 +44,12 @@ final class PieceCopier {
     /** Of about an object's worth of partitions, in the order that an object needs. */
     private final ArrayDeque<Missing> begun = new ArrayDeque<>();
 
-    PieceCopier(BucketService bucket, ReplicaView replica, Supplier<ObjectName> names, long nowMillis, List<Uncopied> missing) {
+    PieceCopier(
+            BucketService bucket,
+            ReplicaView replica,
+            Supplier<ObjectName> names,
+            long nowMillis,
+            List<Uncopied> missing) {
         this.bucket = bucket;
         this.replica = replica;
         this.names = names;
@@ -56,7 +62,8 @@ final class PieceCopier {
             return completedFuture(null);
         }
         return CompletableFuture.supplyAsync(this::fill, bucket.worker())
-                .thenCompose(written -> written.extents().isEmpty() ? completedFuture(null)
+                .thenCompose(written -> written.extents().isEmpty()
+                        ? completedFuture(null)
                         : written.store(bucket).thenRun(() -> made.add(new CopyObject(nowMillis, written.extents()))))
                 .thenCompose(_ -> hasTime.getAsBoolean() ? run(hasTime) : completedFuture(null));
     }
@@ -85,7 +92,8 @@ final class PieceCopier {
         var writer = new ObjectWriter(names.get(), bucket.settings().blockBytes());
         do {
             Missing range = begun.remove();
-            List<CommittedBatch> batches = LocalBatches.read(replica, range.piece(), range.from(), range.to(), Math.min(READ_BYTES, objectBytes));
+            List<CommittedBatch> batches = LocalBatches.read(
+                    replica, range.piece(), range.from(), range.to(), Math.min(READ_BYTES, objectBytes));
             batches.forEach(batch -> writer.add(range.piece(), batch));
             if (batches.isEmpty()) {
                 givenUp.add(partitionOf(range));

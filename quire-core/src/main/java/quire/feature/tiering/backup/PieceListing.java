@@ -33,21 +33,36 @@ public final class PieceListing {
      * @param untieredSinceMillis no batch that waits for its upload is older, by those settings of the topic
      */
     public record Listed(SavedPiece whole, @Nullable Topic topic, Tiers.TieredEnd tiered, long untieredSinceMillis) {
-        PieceKey key() { return new PieceKey(whole.id(), whole.bornMillis()); }
+        PieceKey key() {
+            return new PieceKey(whole.id(), whole.bornMillis());
+        }
 
-SavedPiece upToEnd(int journal) { return upTo(whole.extent().endOffset(), whole.bytesEver(), journal); }
+        SavedPiece upToEnd(int journal) {
+            return upTo(whole.extent().endOffset(), whole.bytesEver(), journal);
+        }
 
-SavedPiece upToTieredEnd(int journal) {
-return tiered.offset() > whole.extent().startOffset() ? upTo(tiered.offset(), tiered.bytesBefore(), journal) : upTo(whole.extent().startOffset(), bytesBeforeStart(), journal);
-}
+        SavedPiece upToTieredEnd(int journal) {
+            return tiered.offset() > whole.extent().startOffset()
+                    ? upTo(tiered.offset(), tiered.bytesBefore(), journal)
+                    : upTo(whole.extent().startOffset(), bytesBeforeStart(), journal);
+        }
 
-private SavedPiece upTo(long end, long bytesEver, int journal) {
-SealedPiece all = whole.extent();
-var extent = new SealedPiece(all.number(), journal, all.startOffset(), end, bytesEver - bytesBeforeStart(), all.oldestMillis(), all.maxTimestamp(), all.startEpoch(), all.lastEpoch());
-return new SavedPiece(whole.id(), whole.bornMillis(), whole.piece(), extent, bytesEver, whole.sections());
-}
+        private SavedPiece upTo(long end, long bytesEver, int journal) {
+            SealedPiece all = whole.extent();
+            var extent = new SealedPiece(
+                    all.number(),
+                    journal,
+                    all.startOffset(),
+                    end,
+                    bytesEver - bytesBeforeStart(),
+                    all.oldestMillis(),
+                    all.maxTimestamp(),
+                    all.startEpoch(),
+                    all.lastEpoch());
+            return new SavedPiece(whole.id(), whole.bornMillis(), whole.piece(), extent, bytesEver, whole.sections());
+        }
 
-long bytesBeforeStart() {
+        long bytesBeforeStart() {
             return whole.bytesEver() - whole.extent().retainedBytes();
         }
     }
@@ -121,9 +136,11 @@ long bytesBeforeStart() {
                 : null;
     }
 
-    boolean isDeleted(long topicNumber) { return RemovalLog.isDeleted(topicNumber, catalog); }
+    boolean isDeleted(long topicNumber) {
+        return RemovalLog.isDeleted(topicNumber, catalog);
+    }
 
-/** Those that list cleaned copies. For the engine thread, right after the last step. */
+    /** Those that list cleaned copies. For the engine thread, right after the last step. */
     Collection<Partition> cleanedPieces() {
         return cleaned.values();
     }

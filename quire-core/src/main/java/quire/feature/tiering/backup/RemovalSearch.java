@@ -137,7 +137,8 @@ final class RemovalSearch {
                 continue;
             }
             if (!(partitions.get(PieceIds.partitionOf(saved.id())) instanceof Latest latest)) {
-                // An empty piece goes as soon as it has a successor, whose journal's backup may be older. A table is left out until its first copy is whole.
+                // An empty piece goes as soon as it has a successor, whose journal's backup may be older. A table is
+                // left out until its first copy is whole.
                 if (!saved.extent().isEmpty() || (!saved.piece().sealed() && !kept.compacts())) {
                     note(number, topics.atLast(number) == null ? Cause.TOPIC_DELETED : Cause.RECORDS_DELETED);
                 }

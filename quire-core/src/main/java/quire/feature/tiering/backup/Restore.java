@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
 import quire.feature.tiering.bucket.BucketService;
@@ -73,8 +73,12 @@ public final class Restore {
         errand.require(errand.await(node.barrier().sync()), "no controller answers");
         Restoration earlier = node.cluster().restoration();
         Bucket place = bucket.bucket().under(prefix);
-var source = new Restoration.Source(ownerOf(place), prefix);
-RestorePlan checked = RestorePlanner.plan(bucket, errand, place, source.clusterId(),
+        var source = new Restoration.Source(ownerOf(place), prefix);
+        RestorePlan checked = RestorePlanner.plan(
+                bucket,
+                errand,
+                place,
+                source.clusterId(),
                 asOfMillis.isEmpty() && earlier.isUnderWay() ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
         plan = checked;
         errand.require(
@@ -84,9 +88,10 @@ RestorePlan checked = RestorePlanner.plan(bucket, errand, place, source.clusterI
                                 Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS)));
 
         SavedCatalog saved = checked.catalog();
-var sources = Stream.concat(Stream.of(source), saved.restoration().sources().stream()).toList();
-        errand.order(new RestoreStep.Begin(
-                new Restoration(true, checked.asOfMillis(), sources, false), checked.journals()));
+        var sources = Stream.concat(Stream.of(source), saved.restoration().sources().stream())
+                .toList();
+        errand.order(
+                new RestoreStep.Begin(new Restoration(true, checked.asOfMillis(), sources, false), checked.journals()));
         addRows(saved.rows());
         var manifests = List.copyOf(checked.manifests().entrySet());
         errand.forEachJournal(

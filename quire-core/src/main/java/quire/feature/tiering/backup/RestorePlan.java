@@ -1,10 +1,9 @@
 package quire.feature.tiering.backup;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import quire.model.metadata.JournalKind;
-import quire.model.metadata.Restoration;
 
 /**
  * What a restore from one cluster's backups would give. {@link RestorePlanner} makes it.
@@ -16,12 +15,14 @@ import quire.model.metadata.Restoration;
  * @param removed the same about each topic that may have had such messages removed since
  */
 public record RestorePlan(
-        
         SavedCatalog catalog,
         List<JournalKind> journals,
         SortedMap<Integer, BackupName> manifests,
         long asOfMillis,
         long completeMillis,
-        List<String> unsaved, List<String> removed) {
-public List<String> missing() { return Stream.concat(unsaved.stream(), removed.stream()).distinct().toList(); }
+        List<String> unsaved,
+        List<String> removed) {
+    public List<String> missing() {
+        return Stream.concat(unsaved.stream(), removed.stream()).distinct().toList();
+    }
 }

@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.spi.Bucket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
@@ -16,14 +15,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.object.ObjectName;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
-import quire.model.metadata.Restoration;
 import quire.model.metadata.Topic;
+import quire.spi.Bucket;
 
 /** Chooses one cluster's backups for a restore, and checks them against each other and the objects that they name. It only reads. */
 final class RestorePlanner {
@@ -39,7 +37,7 @@ final class RestorePlanner {
     private final BucketService bucket;
     private final OperatorErrand errand;
     private final Bucket place;
-private final long clusterId;
+    private final long clusterId;
     private final OptionalLong asOfMillis;
     private final BackupFolder catalogFolder;
 
@@ -67,20 +65,17 @@ private final long clusterId;
         this.bucket = bucket;
         this.errand = errand;
         this.place = place;
-this.clusterId = clusterId;
+        this.clusterId = clusterId;
         this.asOfMillis = asOfMillis;
         this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
         List<BackupName> listed = errand.await(catalogFolder.list());
         Found<SavedCatalog> chosen = errand.await(catalogFolder.readFirst(eligible(listed), SavedCatalog::read))
-                .orElseThrow(() ->
-                        new IllegalStateException("the prefix " + lackOf(listed)));
+                .orElseThrow(() -> new IllegalStateException("the prefix " + lackOf(listed)));
         this.catalogs = from(chosen.name(), listed);
         this.catalog = chosen.contents();
         this.completeMillis = completeMillisOf(chosen);
         this.topics = new SavedTopics(catalog);
-        this.objects = new SavedObjects(
-                bucket,
-                place, catalog.restoration().sources());
+        this.objects = new SavedObjects(bucket, place, catalog.restoration().sources());
         this.removals = new RemovalSearch(topics, objects);
     }
 
@@ -91,7 +86,10 @@ this.clusterId = clusterId;
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
         errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
-        List<String> removed = removals.result(completeMillis).entrySet().stream().map(each -> "%s: %s after that time, or just before it".formatted(topics.nameOf(each.getKey()), each.getValue().text)).toList();
+        List<String> removed = removals.result(completeMillis).entrySet().stream()
+                .map(each -> "%s: %s after that time, or just before it"
+                        .formatted(topics.nameOf(each.getKey()), each.getValue().text))
+                .toList();
         SortedMap<Integer, BackupName> chosen = new TreeMap<>();
         manifests.forEach((journal, names) -> chosen.put(journal, names.getFirst()));
         long latestMillis = chosen.values().stream()
@@ -103,7 +101,8 @@ this.clusterId = clusterId;
                 chosen,
                 asOfMillis.orElse(latestMillis),
                 completeMillis,
-                List.copyOf(unsaved), removed);
+                List.copyOf(unsaved),
+                removed);
     }
 
     private BackupFolder folderOf(int journal) {

@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
@@ -36,7 +36,11 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
     private static final int PAGE_ROWS = 4096;
 
     private Bucket holderOf(ObjectName object) {
-        return sources.stream().filter(source -> source.clusterId() == object.clusterId()).findFirst().map(source -> service.bucket().under(source.prefix())).orElse(place);
+        return sources.stream()
+                .filter(source -> source.clusterId() == object.clusterId())
+                .findFirst()
+                .map(source -> service.bucket().under(source.prefix()))
+                .orElse(place);
     }
 
     /** One at a time. A run of the map that is lost is passed over, since a restored journal makes its map anew from the objects. */

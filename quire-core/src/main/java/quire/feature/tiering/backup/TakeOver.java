@@ -1,14 +1,14 @@
 package quire.feature.tiering.backup;
 
-import java.util.Collections;
 import java.time.Duration;
-import quire.feature.tiering.bucket.NodeMarks;
-import java.util.OptionalLong;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.NodeMarks;
 import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.object.ObjectName;
 import quire.model.metadata.Restoration;
@@ -25,16 +25,16 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
     private static final int MISSED_BACKUPS = 3;
 
     /** An idle cluster makes no backups, so its nodes are asked too, and have so many turns to answer. */
-private static final int MISSED_CHECKS = 3;
+    private static final int MISSED_CHECKS = 3;
 
-private static final long LEAST_PROBE_MILLIS = 5000;
+    private static final long LEAST_PROBE_MILLIS = 5000;
 
-/** An older probe is left from a take-over that was given up. */
-private static final long STALE_PROBE_MILLIS = 600_000;
+    /** An older probe is left from a take-over that was given up. */
+    private static final long STALE_PROBE_MILLIS = 600_000;
 
-private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
 
-/** How many more are looked for. A new journal's first backup comes minutes before its first object, unless that fails. */
+    /** How many more are looked for. A new journal's first backup comes minutes before its first object, unless that fails. */
     private static final int JOURNALS_WITHOUT_A_BACKUP = 16;
 
     private static final Pattern JOURNAL_IN_KEY = Pattern.compile("/([0-9]{1,6})/");
@@ -51,19 +51,19 @@ private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
         }
         List<Restoration.Source> unmarked = restoration.sources().stream()
                 // A prefix that has been deleted may be another cluster's by now, or this one's.
-.filter(source -> errand.await(PrefixOwner.isMarkedBy(under(source), source.clusterId())))
-.filter(source -> !isMarked(source, restoration))
+                .filter(source -> errand.await(PrefixOwner.isMarkedBy(under(source), source.clusterId())))
+                .filter(source -> !isMarked(source, restoration))
                 .toList();
         if (!unmarked.isEmpty()) {
             unmarked.forEach(this::requireSilent);
             requireOwnBackups();
-long waitMillis = unmarked.stream().mapToLong(this::probe).max().orElseThrow();
-if (waitMillis > 0) {
-errand.pause(Collections.min(List.of(Duration.ofMillis(waitMillis), LONGEST_PAUSE)));
-return false;
-}
-requireRestorable(restoration);
-unmarked.forEach(source -> errand.await(
+            long waitMillis = unmarked.stream().mapToLong(this::probe).max().orElseThrow();
+            if (waitMillis > 0) {
+                errand.pause(Collections.min(List.of(Duration.ofMillis(waitMillis), LONGEST_PAUSE)));
+                return false;
+            }
+            requireRestorable(restoration);
+            unmarked.forEach(source -> errand.await(
                     PrefixOwner.inherit(under(source), node.cluster().clusterId())));
         }
         if (restoration.sources().stream().anyMatch(this::deleteSomeBackups)) {
@@ -105,31 +105,42 @@ unmarked.forEach(source -> errand.await(
     }
 
     /** Asks the cluster's nodes whether any still runs, and returns for how much longer they may answer. */
-private long probe(Restoration.Source source) {
-var marks = new NodeMarks(under(source), source.clusterId());
-long self = node.cluster().clusterId();
-long patienceMillis = Math.max(LEAST_PROBE_MILLIS, MISSED_CHECKS * NodeMarks.checkMillis(bucket.settings()));
-long nowMillis = bucket.bucketWallMillis();
-for (NodeMarks.Probe probe : errand.await(marks.list()).probes()) {
-if (!probe.heir().equals(PrefixOwner.nameOf(self))) { continue; }
-long ageMillis = nowMillis - probe.askedMillis();
-if (!probe.isAnswered() && Math.abs(ageMillis) < STALE_PROBE_MILLIS) { return patienceMillis - ageMillis; }
-errand.await(marks.withdraw(probe));
-errand.require(!probe.isAnswered() || ageMillis >= STALE_PROBE_MILLIS,
-"the cluster of the prefix '%s' is still running; stop all its nodes for good, and try again".formatted(source.prefix()));
-}
-errand.await(marks.ask(self, nowMillis));
-return patienceMillis;
-}
+    private long probe(Restoration.Source source) {
+        var marks = new NodeMarks(under(source), source.clusterId());
+        long self = node.cluster().clusterId();
+        long patienceMillis = Math.max(LEAST_PROBE_MILLIS, MISSED_CHECKS * NodeMarks.checkMillis(bucket.settings()));
+        long nowMillis = bucket.bucketWallMillis();
+        for (NodeMarks.Probe probe : errand.await(marks.list()).probes()) {
+            if (!probe.heir().equals(PrefixOwner.nameOf(self))) {
+                continue;
+            }
+            long ageMillis = nowMillis - probe.askedMillis();
+            if (!probe.isAnswered() && Math.abs(ageMillis) < STALE_PROBE_MILLIS) {
+                return patienceMillis - ageMillis;
+            }
+            errand.await(marks.withdraw(probe));
+            errand.require(
+                    !probe.isAnswered() || ageMillis >= STALE_PROBE_MILLIS,
+                    "the cluster of the prefix '%s' is still running; stop all its nodes for good, and try again"
+                            .formatted(source.prefix()));
+        }
+        errand.await(marks.ask(self, nowMillis));
+        return patienceMillis;
+    }
 
-/** The old backups are about to go, so this cluster's own must be able to take their place. */
-private void requireRestorable(Restoration restoration) {
-RestorePlan own = RestorePlanner.plan(bucket, errand, bucket.bucket(), node.cluster().clusterId(), OptionalLong.empty());
-errand.require(own.catalog().restoration().sources().equals(restoration.sources()), "this cluster's catalog hasn't been backed up since the restore; see `quire tier status`");
-errand.require(own.unsaved().isEmpty(), "this cluster's own backups aren't whole yet: " + String.join("; ", own.unsaved()));
-}
+    /** The old backups are about to go, so this cluster's own must be able to take their place. */
+    private void requireRestorable(Restoration restoration) {
+        RestorePlan own = RestorePlanner.plan(
+                bucket, errand, bucket.bucket(), node.cluster().clusterId(), OptionalLong.empty());
+        errand.require(
+                own.catalog().restoration().sources().equals(restoration.sources()),
+                "this cluster's catalog hasn't been backed up since the restore; see `quire tier status`");
+        errand.require(
+                own.unsaved().isEmpty(),
+                "this cluster's own backups aren't whole yet: " + String.join("; ", own.unsaved()));
+    }
 
-private void requireOwnBackups() {
+    private void requireOwnBackups() {
         long self = node.cluster().clusterId();
         String missing = "%s has no backup under this cluster's own prefix yet; see `quire tier status`";
         errand.require(
@@ -160,7 +171,9 @@ private void requireOwnBackups() {
                 .map(folder -> firstKeys(source, folder))
                 .filter(keys -> !keys.isEmpty())
                 .findFirst()
-                .orElseGet(() -> backups.isEmpty() ? firstKeys(source, new NodeMarks(under(source), source.clusterId()).folder()) : backups);
+                .orElseGet(() -> backups.isEmpty()
+                        ? firstKeys(source, new NodeMarks(under(source), source.clusterId()).folder())
+                        : backups);
         if (!doomed.isEmpty()) {
             errand.await(under(source).delete(doomed));
         }

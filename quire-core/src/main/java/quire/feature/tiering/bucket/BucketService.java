@@ -1,6 +1,5 @@
 package quire.feature.tiering.bucket;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,10 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quire.model.Ticks;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Restoration;
@@ -28,9 +25,8 @@ import quire.spi.NodeService;
  * complete on any thread, so come back through {@code NodeContext.engine()}.
  */
 public final class BucketService implements NodeService {
-    
+
     private static final int READS_OF_DAMAGE = 3;
-    
 
     private record Connection(BucketHost host, RetryingBucket bucket) {}
 
@@ -38,22 +34,25 @@ public final class BucketService implements NodeService {
     private final LongSupplier clusterId;
     private final Supplier<Restoration> restoration;
     private final Supplier<ClusterRoll> roll;
-private final PrefixClaim claim;
+    private final PrefixClaim claim;
     private final BucketTraffic traffic = new BucketTraffic();
     private final RefusedDeletions refusedDeletions = new RefusedDeletions();
-private long ticks;
-
+    private long ticks;
 
     /** @param clusterId gives 0 until it is known */
     public BucketService(
-            @Nullable BucketHost host, LongSupplier clusterId, Supplier<Restoration> restoration, Supplier<ClusterRoll> roll, Executor engine) {
+            @Nullable BucketHost host,
+            LongSupplier clusterId,
+            Supplier<Restoration> restoration,
+            Supplier<ClusterRoll> roll,
+            Executor engine) {
         this.restoration = restoration;
         this.connection = host == null
                 ? null
                 : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration));
         this.clusterId = clusterId;
         this.roll = roll;
-this.claim = new PrefixClaim(this, engine);
+        this.claim = new PrefixClaim(this, engine);
     }
 
     /** Whether this node was given a bucket. If not, the methods that need one throw a {@link BucketException} that says so. */
@@ -63,15 +62,20 @@ this.claim = new PrefixClaim(this, engine);
 
     /** Whether the prefix has been shown to be this cluster's since the node started. Nothing is written or deleted before, or during a restore. */
     public boolean mayWrite() {
-        return claim.isHeld() && !restoration.get().isUnderWay(); }
+        return claim.isHeld() && !restoration.get().isUnderWay();
+    }
 
-/** Whether that node's bucket.key is the one that most nodes have. */
-public boolean hasUsualKey(int node) { return claim.hasUsualKey(node); }
+    /** Whether that node's bucket.key is the one that most nodes have. */
+    public boolean hasUsualKey(int node) {
+        return claim.hasUsualKey(node);
+    }
 
     /** Fails unless the bucket answers just now, and no restored cluster has taken the prefix over. */
-public CompletableFuture<Void> confirmUsable() { return PrefixOwner.requireNoHeir(bucket()); }
+    public CompletableFuture<Void> confirmUsable() {
+        return PrefixOwner.requireNoHeir(bucket());
+    }
 
-/** Each call has a deadline, and a few tries while the bucket is unavailable. */
+    /** Each call has a deadline, and a few tries while the bucket is unavailable. */
     public Bucket bucket() {
         return connection().bucket();
     }
@@ -92,9 +96,11 @@ public CompletableFuture<Void> confirmUsable() { return PrefixOwner.requireNoHei
     }
 
     /** It succeeds even if the bucket refuses some of the keys: see {@link RefusedDeletions}. They must all be of one cluster. */
-public CompletableFuture<Void> deleteWhatCanBe(List<String> keys) { return keys.isEmpty() ? completedFuture(null) : refusedDeletions.delete(bucket(), keys); }
+    public CompletableFuture<Void> deleteWhatCanBe(List<String> keys) {
+        return keys.isEmpty() ? completedFuture(null) : refusedDeletions.delete(bucket(), keys);
+    }
 
-public BucketSettings settings() {
+    public BucketSettings settings() {
         return connection().host().settings();
     }
 
@@ -102,8 +108,6 @@ public BucketSettings settings() {
     public Executor worker() {
         return connection().host().worker();
     }
-
-    
 
     private long wallMillis() {
         return connection().host().wallMillis().getAsLong();
@@ -115,9 +119,11 @@ public BucketSettings settings() {
     }
 
     /** By the bucket's clock, on which all nodes agree. */
-public long bucketWallMillis() { return wallMillis() + connection().host().bucket().clockAheadMillis(); }
+    public long bucketWallMillis() {
+        return wallMillis() + connection().host().bucket().clockAheadMillis();
+    }
 
-/** Neither this node's clock nor the bucket's reads more. */
+    /** Neither this node's clock nor the bucket's reads more. */
     public long latestWallMillis() {
         return wallMillis() + Math.max(0, connection().host().bucket().clockAheadMillis());
     }
@@ -154,15 +160,24 @@ public long bucketWallMillis() { return wallMillis() + connection().host().bucke
         }
         traffic.tick();
         connection.bucket().tick();
-if (++ticks % Math.ceilDiv(settings().uploadMillis(), Ticks.MILLIS) == 0 && mayWrite()) { refusedDeletions.retrySome(bucket()); }
+        if (++ticks % Math.ceilDiv(settings().uploadMillis(), Ticks.MILLIS) == 0 && mayWrite()) {
+            refusedDeletions.retrySome(bucket());
+        }
         claim.tick(clusterId.getAsLong(), roll);
-}
+    }
 
-@Override
-public void onMetadata() { claim.onMetadata(); }
+    @Override
+    public void onMetadata() {
+        claim.onMetadata();
+    }
 
     @Override
     public List<String> warnings() {
-        return Stream.of(trouble().map(why -> "can't use the bucket: " + why), refusedDeletions.warning(), claim.keyWarning()).flatMap(Optional::stream).toList();
+        return Stream.of(
+                        trouble().map(why -> "can't use the bucket: " + why),
+                        refusedDeletions.warning(),
+                        claim.keyWarning())
+                .flatMap(Optional::stream)
+                .toList();
     }
 }

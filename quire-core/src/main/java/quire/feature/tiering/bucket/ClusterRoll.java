@@ -1,11 +1,12 @@
 package quire.feature.tiering.bucket;
 
-import quire.partition.JournalState;
+import java.util.Set;
 import java.util.stream.Stream;
 import quire.feature.tiering.state.Tiers;
 import quire.model.metadata.ClusterState;
-import java.util.Set;
 import quire.model.metadata.Topology;
+import quire.partition.JournalState;
+
 /**
  * What a node knows of its cluster when it decides whether its prefix is the cluster's.
  *
@@ -14,13 +15,23 @@ import quire.model.metadata.Topology;
  * @param marksToJoin how many nodes must have marked a prefix that names the cluster already, since 0.2.0 let any one node write that
  * @param hasUploads whether this node knows that the cluster has put messages in a bucket
  */
-public record ClusterRoll(int self, Set<Integer> nodes, Set<Integer> electors, int votesToFound, int marksToJoin, boolean hasUploads) {
+public record ClusterRoll(
+        int self, Set<Integer> nodes, Set<Integer> electors, int votesToFound, int marksToJoin, boolean hasUploads) {
     /** Once there are journals, only nodes that hold one elect, since new ones can't know of any uploads. */
     public static ClusterRoll of(int self, ClusterState cluster, Stream<JournalState> replicas) {
-boolean hasUploads = replicas.anyMatch(state -> state.machine(Tiers.TYPE).uploadedBytes() > 0);
+        boolean hasUploads =
+                replicas.anyMatch(state -> state.machine(Tiers.TYPE).uploadedBytes() > 0);
         Topology topology = cluster.topology();
         Set<Integer> nodes = topology.nodes().keySet();
-        Set<Integer> electors = topology.journals().isEmpty() ? nodes : Set.copyOf(topology.journal(0).replicas());
-        return new ClusterRoll(self, nodes, electors, Math.max(2, electors.size() / 2 + 1), cluster.versions().allows(2) ? 2 : 1, hasUploads);
+        Set<Integer> electors = topology.journals().isEmpty()
+                ? nodes
+                : Set.copyOf(topology.journal(0).replicas());
+        return new ClusterRoll(
+                self,
+                nodes,
+                electors,
+                Math.max(2, electors.size() / 2 + 1),
+                cluster.versions().allows(2) ? 2 : 1,
+                hasUploads);
     }
 }

@@ -1,18 +1,20 @@
 package quire.feature.tiering.bucket;
 
-import quire.spi.Bucket;
-import quire.spi.BucketSettings;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import quire.spi.Bucket;
+import quire.spi.BucketSettings;
+
 /**
  * The keys by which one cluster's nodes show each other, and a restored cluster, that they use a prefix. Their names say all.
  *
@@ -33,15 +35,25 @@ public record NodeMarks(Bucket bucket, long clusterId) {
     public record Listing(List<String> names) {
         /** By node. */
         Map<Integer, String> fingerprints() {
-            return matching(NODE).collect(Collectors.toMap(mark -> (int) Long.parseLong(mark.group(1)), mark -> mark.group(2), (first, _) -> first));
+            return matching(NODE)
+                    .collect(Collectors.toMap(
+                            mark -> (int) Long.parseLong(mark.group(1)), mark -> mark.group(2), (first, _) -> first));
         }
 
         List<String> marksOf(int node) {
-            return names.stream().filter(name -> name.startsWith(nameOf(node, ""))).toList();
+            return names.stream()
+                    .filter(name -> name.startsWith(nameOf(node, "")))
+                    .toList();
         }
 
         public List<Probe> probes() {
-            return matching(PROBE).map(probe -> new Probe(probe.group(), probe.group(1), Long.parseLong(probe.group(2)), names.contains(probe.group() + ALIVE))).toList();
+            return matching(PROBE)
+                    .map(probe -> new Probe(
+                            probe.group(),
+                            probe.group(1),
+                            Long.parseLong(probe.group(2)),
+                            names.contains(probe.group() + ALIVE)))
+                    .toList();
         }
 
         private Stream<Matcher> matching(Pattern pattern) {
@@ -90,8 +102,10 @@ public record NodeMarks(Bucket bucket, long clusterId) {
     }
 
     CompletableFuture<Void> answerAll(Listing listing) {
-        return CompletableFuture.allOf(listing.probes().stream().filter(probe -> !probe.isAnswered)
-                .map(probe -> put(probe.name + ALIVE)).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(listing.probes().stream()
+                .filter(probe -> !probe.isAnswered)
+                .map(probe -> put(probe.name + ALIVE))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     public CompletableFuture<Void> withdraw(Probe probe) {

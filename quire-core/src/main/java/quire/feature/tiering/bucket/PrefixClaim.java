@@ -1,21 +1,23 @@
 package quire.feature.tiering.bucket;
 
-import quire.spi.BucketException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import quire.model.Ticks;
 import java.util.TreeSet;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.Ticks;
+import quire.spi.BucketException;
+
 /**
  * Finds out whether this node's bucket and prefix are its cluster's, and goes on checking that. A cluster has one place: its nodes each
  * leave a {@linkplain NodeMarks mark} where their settings point, and only a place with most of them becomes the cluster's.
@@ -59,11 +61,15 @@ final class PrefixClaim {
     boolean hasUsualKey(int node) {
         Map<Integer, String> all = fingerprints;
         return all.get(node) instanceof String own
-                && all.values().stream().distinct().allMatch(other -> Collections.frequency(all.values(), other) <= Collections.frequency(all.values(), own));
+                && all.values().stream()
+                        .distinct()
+                        .allMatch(other ->
+                                Collections.frequency(all.values(), other) <= Collections.frequency(all.values(), own));
     }
 
     Optional<String> keyWarning() {
-        return Optional.of("has another bucket.key than most nodes, so it leaves the catalog's backups to them").filter(_ -> hasOddKey);
+        return Optional.of("has another bucket.key than most nodes, so it leaves the catalog's backups to them")
+                .filter(_ -> hasOddKey);
     }
 
     void onMetadata() {
@@ -78,28 +84,36 @@ final class PrefixClaim {
             return;
         }
         isChecking = true;
-        CompletableFuture<?> answer = clusterId == 0 ? PrefixOwner.owners(service.bucket()) : check(new NodeMarks(service.bucket(), clusterId), roll.get());
-        var _ = answer.whenCompleteAsync((_, thrown) -> {
-            isChecking = false;
-            if (thrown == null) {
-                failure = null;
-                isHeld = clusterId != 0;
-            } else {
-                onFailed(Failures.cause(thrown));
-            }
-            ticksUntilCheck = isHeld ? Ticks.ofMillis((int) NodeMarks.checkMillis(service.settings()))
-                    : thrown != null && failure == null ? retryTicks : LONGEST_RETRY_TICKS;
-        }, engine);
+        CompletableFuture<?> answer = clusterId == 0
+                ? PrefixOwner.owners(service.bucket())
+                : check(new NodeMarks(service.bucket(), clusterId), roll.get());
+        var _ = answer.whenCompleteAsync(
+                (_, thrown) -> {
+                    isChecking = false;
+                    if (thrown == null) {
+                        failure = null;
+                        isHeld = clusterId != 0;
+                    } else {
+                        onFailed(Failures.cause(thrown));
+                    }
+                    ticksUntilCheck = isHeld
+                            ? Ticks.ofMillis((int) NodeMarks.checkMillis(service.settings()))
+                            : thrown != null && failure == null ? retryTicks : LONGEST_RETRY_TICKS;
+                },
+                engine);
     }
 
     private void onFailed(Throwable cause) {
-        isHeld &= !(cause instanceof BucketException refusal && refusal.reason() == BucketException.Reason.MISCONFIGURED);
+        isHeld &=
+                !(cause instanceof BucketException refusal && refusal.reason() == BucketException.Reason.MISCONFIGURED);
         if (cause instanceof TooFewMarks && retryTicks < LONGEST_RETRY_TICKS / 2) {
             retryTicks++;
             failure = null;
         } else if (!isHeld) {
             if (failure == null) {
-                LOG.error("Nothing is uploaded until the bucket can be used; check the bucket.* settings: {}", Failures.describe(cause));
+                LOG.error(
+                        "Nothing is uploaded until the bucket can be used; check the bucket.* settings: {}",
+                        Failures.describe(cause));
             }
             failure = Failures.describe(cause);
         }
@@ -109,8 +123,10 @@ final class PrefixClaim {
         String own = NodeMarks.nameOf(roll.self(), marks.fingerprintOf(service.catalogSecret()));
         return PrefixOwner.requireNoHeir(marks.bucket())
                 .thenCompose(_ -> read(marks, roll))
-                .thenCompose(listed -> isHeld && listed.marksOf(roll.self()).contains(own) ? completedFuture(null)
-                        : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId()).thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed)));
+                .thenCompose(listed -> isHeld && listed.marksOf(roll.self()).contains(own)
+                        ? completedFuture(null)
+                        : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId())
+                                .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed)));
     }
 
     private CompletableFuture<NodeMarks.Listing> read(NodeMarks marks, ClusterRoll roll) {
@@ -124,17 +140,20 @@ final class PrefixClaim {
         });
     }
 
-    private CompletableFuture<Void> join(NodeMarks marks, ClusterRoll roll, NodeMarks.Listing listed, String own, boolean isClaimed) {
+    private CompletableFuture<Void> join(
+            NodeMarks marks, ClusterRoll roll, NodeMarks.Listing listed, String own, boolean isClaimed) {
         List<String> earlier = listed.marksOf(roll.self());
         if (!isClaimed && !isHeld && roll.hasUploads()) {
             return service.deleteWhatCanBe(marks.keysOf(earlier)).thenRun(() -> {
-                throw PrefixOwner.misconfigured(("the cluster's messages are in another bucket or under another prefix, since this one lacks the key %s. "
-                        + "Give this node the settings that the cluster has had. Only if that place is lost for good, make an object with that key here")
-                        .formatted(PrefixOwner.keyOf(marks.clusterId())));
+                throw PrefixOwner.misconfigured(
+                        ("the cluster's messages are in another bucket or under another prefix, since this one lacks the key %s. "
+                                        + "Give this node the settings that the cluster has had. Only if that place is lost for good, make an object with that key here")
+                                .formatted(PrefixOwner.keyOf(marks.clusterId())));
             });
         }
         return (earlier.contains(own) ? CompletableFuture.<Void>completedFuture(null) : marks.put(own))
-                .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(earlier.stream().filter(name -> !name.equals(own)).toList())))
+                .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(
+                        earlier.stream().filter(name -> !name.equals(own)).toList())))
                 .thenCompose(_ -> read(marks, roll))
                 .thenCompose(now -> {
                     requireCompany(now.fingerprints().keySet(), roll, isClaimed);
@@ -143,9 +162,13 @@ final class PrefixClaim {
     }
 
     private void requireCompany(Set<Integer> marked, ClusterRoll roll, boolean isClaimed) {
-        boolean hasCompany = isClaimed ? marked.size() >= roll.marksToJoin() : roll.electors().stream().filter(marked::contains).count() >= roll.votesToFound();
+        boolean hasCompany = isClaimed
+                ? marked.size() >= roll.marksToJoin()
+                : roll.electors().stream().filter(marked::contains).count() >= roll.votesToFound();
         if (!hasCompany && !isHeld) {
-            throw new TooFewMarks("only nodes %s use this bucket and prefix; give every node the same bucket.endpoint, bucket.name and bucket.prefix".formatted(new TreeSet<>(marked)));
+            throw new TooFewMarks(
+                    "only nodes %s use this bucket and prefix; give every node the same bucket.endpoint, bucket.name and bucket.prefix"
+                            .formatted(new TreeSet<>(marked)));
         }
     }
 }

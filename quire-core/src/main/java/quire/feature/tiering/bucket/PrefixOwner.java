@@ -1,8 +1,8 @@
 package quire.feature.tiering.bucket;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -24,7 +24,9 @@ public final class PrefixOwner {
     public static CompletableFuture<Void> claim(Bucket bucket, long clusterId) {
         String key = keyOf(clusterId);
         ByteBuffer mark = US_ASCII.encode("A Quire cluster keeps its old messages under this prefix.\n");
-        return requireNoHeir(bucket).thenCompose(_ -> isClaimedBy(bucket, clusterId)).thenCompose(_ -> bucket.put(key, List.of(mark.duplicate())))
+        return requireNoHeir(bucket)
+                .thenCompose(_ -> isClaimedBy(bucket, clusterId))
+                .thenCompose(_ -> bucket.put(key, List.of(mark.duplicate())))
                 .thenCompose(_ -> bucket.get(key, 0, mark.remaining()))
                 .thenAccept(read -> {
                     if (!read.equals(mark)) {
@@ -34,29 +36,38 @@ public final class PrefixOwner {
     }
 
     /** It fails if the prefix is another cluster's. */
-static CompletableFuture<Boolean> isClaimedBy(Bucket bucket, long clusterId) {
-return owners(bucket).thenCombine(isMarkedBy(bucket, clusterId), (owners, isMarked) -> {
-if (!isMarked && !owners.isEmpty() && !owners.contains(nameOf(clusterId))) {
-throw misconfigured("the prefix belongs to cluster " + owners.getFirst() + "; give each cluster its own");
-}
-return isMarked;
-});
-}
+    static CompletableFuture<Boolean> isClaimedBy(Bucket bucket, long clusterId) {
+        return owners(bucket).thenCombine(isMarkedBy(bucket, clusterId), (owners, isMarked) -> {
+            if (!isMarked && !owners.isEmpty() && !owners.contains(nameOf(clusterId))) {
+                throw misconfigured(
+                        "the prefix belongs to cluster " + owners.getFirst() + "; give each cluster its own");
+            }
+            return isMarked;
+        });
+    }
 
-/** It asks for the mark by name, since a listing may leave it out. */
-public static CompletableFuture<Boolean> isMarkedBy(Bucket bucket, long clusterId) {
-return bucket.get(keyOf(clusterId), 0, 1).thenApply(_ -> true).exceptionallyCompose(failure -> Failures.isNoSuchObject(failure) ? completedFuture(false) : failedFuture(failure));
-}
+    /** It asks for the mark by name, since a listing may leave it out. */
+    public static CompletableFuture<Boolean> isMarkedBy(Bucket bucket, long clusterId) {
+        return bucket.get(keyOf(clusterId), 0, 1)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(
+                        failure -> Failures.isNoSuchObject(failure) ? completedFuture(false) : failedFuture(failure));
+    }
 
-static String keyOf(long clusterId) { return FOLDER + nameOf(clusterId); }
+    static String keyOf(long clusterId) {
+        return FOLDER + nameOf(clusterId);
+    }
 
-static CompletableFuture<Void> requireNoHeir(Bucket bucket) {
-return heirs(bucket).thenAccept(heirs -> {
-if (!heirs.isEmpty()) { throw misconfigured("the prefix has been taken over by cluster " + heirs.getFirst() + ", which was restored from it"); }
-});
-}
+    static CompletableFuture<Void> requireNoHeir(Bucket bucket) {
+        return heirs(bucket).thenAccept(heirs -> {
+            if (!heirs.isEmpty()) {
+                throw misconfigured("the prefix has been taken over by cluster " + heirs.getFirst()
+                        + ", which was restored from it");
+            }
+        });
+    }
 
-/** The clusters that have claimed it, by their ids in hexadecimal. */
+    /** The clusters that have claimed it, by their ids in hexadecimal. */
     public static CompletableFuture<List<String>> owners(Bucket bucket) {
         return marks(bucket, FOLDER);
     }

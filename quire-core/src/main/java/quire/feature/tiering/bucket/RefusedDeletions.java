@@ -1,14 +1,16 @@
 package quire.feature.tiering.bucket;
 
-import quire.spi.Bucket;
-import quire.spi.BucketException;
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import java.util.concurrent.CompletableFuture;
+import quire.spi.Bucket;
+import quire.spi.BucketException;
+
 /**
  * The keys that the bucket wouldn't delete, though it answered. They hold up no other deletion, and are reported and tried again until
  * they are gone. Those that a restart forgets, or that don't fit, are found again by a listing. Any thread may call it.
@@ -19,7 +21,8 @@ final class RefusedDeletions {
 
     CompletableFuture<Void> delete(Bucket bucket, List<String> doomed) {
         return bucket.delete(doomed).thenRun(() -> note(doomed, List.of(), "")).exceptionallyCompose(failure -> {
-            if (Failures.cause(failure) instanceof BucketException refusal && !refusal.refusedKeys().isEmpty()) {
+            if (Failures.cause(failure) instanceof BucketException refusal
+                    && !refusal.refusedKeys().isEmpty()) {
                 note(doomed, refusal.refusedKeys(), Failures.describe(refusal));
                 return completedFuture(null);
             }
@@ -37,11 +40,15 @@ final class RefusedDeletions {
         if (!keys.isEmpty()) {
             String first = keys.firstEntry().getKey();
             String folder = first.substring(0, first.indexOf('/') + 1);
-            var _ = delete(bucket, keys.keySet().stream().filter(key -> key.startsWith(folder)).toList());
+            var _ = delete(
+                    bucket,
+                    keys.keySet().stream().filter(key -> key.startsWith(folder)).toList());
         }
     }
 
     synchronized Optional<String> warning() {
-        return keys.values().stream().findFirst().map(why -> "can't erase %d objects from the bucket: %s".formatted(keys.size(), why));
+        return keys.values().stream()
+                .findFirst()
+                .map(why -> "can't erase %d objects from the bucket: %s".formatted(keys.size(), why));
     }
 }

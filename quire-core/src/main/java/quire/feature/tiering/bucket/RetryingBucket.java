@@ -24,7 +24,6 @@ final class RetryingBucket implements Bucket {
     static final int GET_DEADLINE_TICKS = Ticks.ofMillis(20_000);
     static final int SECOND_GET_TICKS = Ticks.ofMillis(2000);
 
-    
     private static final int DEADLINE_TICKS = Ticks.ofMillis(70_000);
 
     private static final int NEVER = Integer.MAX_VALUE;
@@ -193,7 +192,8 @@ final class RetryingBucket implements Bucket {
         }
 
         void tick() {
-            long deadline = (request == BucketTraffic.Request.GET ? GET_DEADLINE_TICKS : DEADLINE_TICKS) + Bucket.transferMillis(bytes) / Ticks.MILLIS;
+            long deadline = (request == BucketTraffic.Request.GET ? GET_DEADLINE_TICKS : DEADLINE_TICKS)
+                    + Bucket.transferMillis(bytes) / Ticks.MILLIS;
             boolean isLate;
             boolean isDue;
             synchronized (this) {

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import quire.model.codec.MalformedException;
 import quire.model.entry.CommittedBatch;
 import quire.spi.Bucket;
@@ -71,8 +70,6 @@ public final class ObjectReader {
                         ? footer.root().readFrame(bucket).thenApply(Extent::decode)
                         : completedFuture(List.of()));
     }
-
-    
 
     private static List<Extent> blocksIn(Extent extent, ByteBuffer table) {
         List<Extent> blocks = Extent.decode(table);

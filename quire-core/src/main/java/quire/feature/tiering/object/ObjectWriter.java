@@ -19,9 +19,7 @@ public final class ObjectWriter {
     public record Written(Envelope.Sealed object, List<Extent> extents) {
         /** Uploads the object, and reads all of it back. */
         public CompletableFuture<Void> store(BucketService service) {
-            return object.upload(service.bucket())
-                    .thenCompose(_ ->
-                            new ReadBack(service).whole(object));
+            return object.upload(service.bucket()).thenCompose(_ -> new ReadBack(service).whole(object));
         }
     }
 

@@ -1,12 +1,14 @@
 package quire.feature.tiering.object;
 
-import java.util.ArrayList;
-import quire.feature.tiering.bucket.BucketService;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quire.feature.tiering.bucket.BucketService;
+
 /** Shows that the bucket gives back what was written. It has one GET under way at a time, and keeps nothing. */
 public record ReadBack(BucketService service) {
     private static final int MAX_BLOCKS_PER_GET = 4;
@@ -14,7 +16,8 @@ public record ReadBack(BucketService service) {
 
     private int getBytes() {
         int blockBytes = service.settings().blockBytes();
-        return Math.clamp(service.settings().objectBytes() / LEAST_GETS_PER_OBJECT, blockBytes, MAX_BLOCKS_PER_GET * blockBytes);
+        return Math.clamp(
+                service.settings().objectBytes() / LEAST_GETS_PER_OBJECT, blockBytes, MAX_BLOCKS_PER_GET * blockBytes);
     }
 
     /** Compares every byte of an object that has just been uploaded. */
@@ -22,7 +25,8 @@ public record ReadBack(BucketService service) {
         CompletableFuture<Void> done = completedFuture(null);
         for (int position = 0; position < object.sizeBytes(); position += getBytes()) {
             var range = new Place(object.name(), position, Math.min(getBytes(), object.sizeBytes() - position));
-            done = done.thenCompose(_ -> service.checked(() -> range.download(service.bucket()).thenAccept(read -> compare(object, range, read))));
+            done = done.thenCompose(_ -> service.checked(
+                    () -> range.download(service.bucket()).thenAccept(read -> compare(object, range, read))));
         }
         return done;
     }
@@ -32,7 +36,9 @@ public record ReadBack(BucketService service) {
         for (ByteBuffer part : object.parts()) {
             int from = Math.max(partStart, range.position());
             int length = Math.min(partStart + part.remaining(), range.end()) - from;
-            if (length > 0 && !part.slice(part.position() + from - partStart, length).equals(read.slice(from - range.position(), length))) {
+            if (length > 0
+                    && !part.slice(part.position() + from - partStart, length)
+                            .equals(read.slice(from - range.position(), length))) {
                 throw range.damaged("has other bytes than were written");
             }
             partStart += part.remaining();
@@ -52,7 +58,8 @@ public record ReadBack(BucketService service) {
     }
 
     public CompletableFuture<Void> lastBlockOf(Extent extent) {
-        return service.checked(() -> reader().read(extent, extent.span().endOffset() - 1, 1).thenAccept(_ -> {}));
+        return service.checked(
+                () -> reader().read(extent, extent.span().endOffset() - 1, 1).thenAccept(_ -> {}));
     }
 
     private ObjectReader reader() {
@@ -61,12 +68,17 @@ public record ReadBack(BucketService service) {
 
     private List<List<Extent>> inGets(List<Extent> extents) {
         List<List<Extent>> gets = new ArrayList<>();
-        extents.stream().sorted(Comparator.comparingInt(extent -> extent.place().position())).forEachOrdered(extent -> {
-            if (gets.isEmpty() || extent.place().end() - gets.getLast().getFirst().place().position() > getBytes()) {
-                gets.add(new ArrayList<>());
-            }
-            gets.getLast().add(extent);
-        });
+        extents.stream()
+                .sorted(Comparator.comparingInt(extent -> extent.place().position()))
+                .forEachOrdered(extent -> {
+                    if (gets.isEmpty()
+                            || extent.place().end()
+                                            - gets.getLast().getFirst().place().position()
+                                    > getBytes()) {
+                        gets.add(new ArrayList<>());
+                    }
+                    gets.getLast().add(extent);
+                });
         return gets;
     }
 }

@@ -36,8 +36,8 @@ public final class TierVerifier {
     public record Cursor(long pieceId, long offset) {
         public static final Cursor START = new Cursor(Long.MIN_VALUE, 0);
 
-/** The backups' copies follow the last piece. */
-public static final Cursor BACKUPS = new Cursor(Long.MAX_VALUE, 0);
+        /** The backups' copies follow the last piece. */
+        public static final Cursor BACKUPS = new Cursor(Long.MAX_VALUE, 0);
     }
 
     /** @param next null at the journal's end */
@@ -75,7 +75,8 @@ public static final Cursor BACKUPS = new Cursor(Long.MAX_VALUE, 0);
                 .iterator();
         return nextPiece(ids, cursor)
                 .thenCompose(next -> CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new))
-                        .thenApply(_ -> new Stretch(checks.size(), bytes, List.copyOf(faults), next.orElse(Cursor.BACKUPS))));
+                        .thenApply(_ ->
+                                new Stretch(checks.size(), bytes, List.copyOf(faults), next.orElse(Cursor.BACKUPS))));
     }
 
     private CompletableFuture<Optional<Cursor>> nextPiece(PrimitiveIterator.OfLong ids, Cursor start) {

@@ -1,6 +1,5 @@
 package quire.feature.tiering.status;
 
-import quire.feature.tiering.backup.BackupPart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -10,12 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.backup.BackupPart;
 import quire.feature.tiering.backup.BackupService;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.BucketTraffic;
 import quire.feature.tiering.read.TierReader;
 import quire.feature.tiering.read.TierVerifier;
-import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
 import quire.model.Ticks;
 import quire.model.entry.Entry;
@@ -122,7 +121,7 @@ public final class TierInspector implements NodeService {
     /** Nothing is evicted while the bucket fails, so what it already has makes no room. */
     private @Nullable Long diskSecondsLeft() {
         double bytesPerSecond = recentBytes / Math.max(1, recentTicks) * Ticks.PER_SECOND;
-        
+
         return bytesPerSecond < 1 ? null : (long) (node.freeBytes() / bytesPerSecond);
     }
 
@@ -132,18 +131,22 @@ public final class TierInspector implements NodeService {
         return completedFuture(journal)
                 .thenComposeAsync(
                         _ -> node.part(journal, Part.class) instanceof Part part
-                                ? verify(part.journal, from, isQuick)
-                                        .thenApply(Optional::of)
+                                ? verify(part.journal, from, isQuick).thenApply(Optional::of)
                                 : completedFuture(Optional.empty()),
                         node.engine());
     }
 
-    private CompletableFuture<TierVerifier.Stretch> verify(JournalContext journal, TierVerifier.Cursor from, boolean isQuick) {
-if (from.pieceId() != TierVerifier.Cursor.BACKUPS.pieceId()) { return node.service(TierReader.class).verify(journal.replica(), from, isQuick); }
-return node.part(journal.id(), BackupPart.class) instanceof BackupPart backups ? backups.verify(from, isQuick) : completedFuture(new TierVerifier.Stretch(0, 0, List.of(), null));
-}
+    private CompletableFuture<TierVerifier.Stretch> verify(
+            JournalContext journal, TierVerifier.Cursor from, boolean isQuick) {
+        if (from.pieceId() != TierVerifier.Cursor.BACKUPS.pieceId()) {
+            return node.service(TierReader.class).verify(journal.replica(), from, isQuick);
+        }
+        return node.part(journal.id(), BackupPart.class) instanceof BackupPart backups
+                ? backups.verify(from, isQuick)
+                : completedFuture(new TierVerifier.Stretch(0, 0, List.of(), null));
+    }
 
-@Override
+    @Override
     public List<String> warnings() {
         if (!bucket.isSet() || !(isBehind() || (bucket.trouble().isPresent() && waitedMillis() > 0))) {
             return List.of();

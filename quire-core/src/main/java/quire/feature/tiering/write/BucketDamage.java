@@ -71,8 +71,6 @@ final class BucketDamage {
         mapFailures = 0;
     }
 
-    
-
     List<String> warnings() {
         List<String> warnings = new ArrayList<>();
         if (isMapLost()) {

@@ -1,29 +1,26 @@
 package quire.feature.tiering.write;
 
-import quire.spi.BucketException;
-import quire.feature.tiering.object.ReadBack;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.stream.Gatherers;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
-import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
 import quire.model.entry.Payload;
+import quire.spi.BucketException;
 import quire.spi.PieceView;
 
 /**
@@ -32,12 +29,11 @@ import quire.spi.PieceView;
  */
 final class EvictionRound {
     private static final int MAX_EXTENTS = 32_768;
-    
 
-/** So that a long backlog frees its space step by step. */
-private static final int MAX_OBJECTS = 16;
+    /** So that a long backlog frees its space step by step. */
+    private static final int MAX_OBJECTS = 16;
 
-private static final int CHECKS_AT_ONCE = 4;
+    private static final int CHECKS_AT_ONCE = 4;
 
     private final LeaderTerm term;
     private final TierMap map;
@@ -49,13 +45,12 @@ private static final int CHECKS_AT_ONCE = 4;
 
     private final Map<ObjectName, List<Extent>> dueByObject = new LinkedHashMap<>();
 
-/** Those for which the bucket gave an error, which says nothing of what it holds. */
-private final Set<ObjectName> refused = Collections.synchronizedSet(new LinkedHashSet<>());
-
+    /** Those for which the bucket gave an error, which says nothing of what it holds. */
+    private final Set<ObjectName> refused = Collections.synchronizedSet(new LinkedHashSet<>());
 
     private final Set<ObjectName> lost = Collections.synchronizedSet(new LinkedHashSet<>());
     private int dueExtents;
-private boolean isCutShort;
+    private boolean isCutShort;
     private long localExtents;
     private long oldestLeftMillis = Long.MAX_VALUE;
 
@@ -82,7 +77,8 @@ private boolean isCutShort;
                                 .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
                                 .toList(),
                         some -> CompletableFuture.allOf(
-                                some.stream().map(this::check).toArray(CompletableFuture<?>[]::new)))).thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
+                                some.stream().map(this::check).toArray(CompletableFuture<?>[]::new))))
+                .thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
     }
 
     private CompletableFuture<Void> search(Run run) {
@@ -111,26 +107,30 @@ private boolean isCutShort;
                 ? chain.getLast().span().endOffset()
                 : 0;
         ObjectName object = extent.place().object();
-boolean isDue = span.lastMillis() <= upToMillis && span.baseOffset() <= Math.max(reached, localStart);
-boolean fits = dueExtents < MAX_EXTENTS && (dueByObject.size() < MAX_OBJECTS || dueByObject.containsKey(object));
-isCutShort |= isDue && !fits;
-if (!isDue || !fits) {
+        boolean isDue = span.lastMillis() <= upToMillis && span.baseOffset() <= Math.max(reached, localStart);
+        boolean fits =
+                dueExtents < MAX_EXTENTS && (dueByObject.size() < MAX_OBJECTS || dueByObject.containsKey(object));
+        isCutShort |= isDue && !fits;
+        if (!isDue || !fits) {
             oldestLeftMillis = Math.min(oldestLeftMillis, span.lastMillis());
             return;
         }
         dueExtents++;
         due.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent);
         dueByObject.computeIfAbsent(object, _ -> new ArrayList<>()).add(extent);
-}
+    }
 
-private CompletableFuture<?> check(List<Extent> extents) {
-return new ReadBack(term.bucket).extents(extents).exceptionallyCompose(failure -> {
-if (!Failures.isLoss(failure) && !(Failures.cause(failure) instanceof BucketException)) { return CompletableFuture.failedFuture(failure); }
-(Failures.isLoss(failure) ? lost : refused).add(extents.getFirst().place().object());
-// An outage ends the round.
-return refused.size() > CHECKS_AT_ONCE ? term.bucket.confirmUsable() : completedFuture(null);
-});
-}
+    private CompletableFuture<?> check(List<Extent> extents) {
+        return new ReadBack(term.bucket).extents(extents).exceptionallyCompose(failure -> {
+            if (!Failures.isLoss(failure) && !(Failures.cause(failure) instanceof BucketException)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            (Failures.isLoss(failure) ? lost : refused)
+                    .add(extents.getFirst().place().object());
+            // An outage ends the round.
+            return refused.size() > CHECKS_AT_ONCE ? term.bucket.confirmUsable() : completedFuture(null);
+        });
+    }
 
     boolean isCutShort() {
         return isCutShort;
@@ -140,9 +140,11 @@ return refused.size() > CHECKS_AT_ONCE ? term.bucket.confirmUsable() : completed
         return lost.isEmpty() && refused.isEmpty() ? oldestLeftMillis : Math.min(oldestLeftMillis, upToMillis);
     }
 
-    Set<ObjectName> refused() { return refused; }
+    Set<ObjectName> refused() {
+        return refused;
+    }
 
-Set<ObjectName> lost() {
+    Set<ObjectName> lost() {
         return lost;
     }
 
@@ -150,7 +152,8 @@ Set<ObjectName> lost() {
     List<Payload.Eviction> evictions() {
         List<Payload.Eviction> evictions = new ArrayList<>();
         due.forEach((piece, chain) -> chain.stream()
-                .takeWhile(extent -> !lost.contains(extent.place().object()) && !refused.contains(extent.place().object()))
+                .takeWhile(extent -> !lost.contains(extent.place().object())
+                        && !refused.contains(extent.place().object()))
                 .map(Extent::span)
                 .reduce((_, last) -> last)
                 .filter(last -> last.endOffset() > localStart(piece))

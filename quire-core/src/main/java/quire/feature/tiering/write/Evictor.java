@@ -1,21 +1,19 @@
 package quire.feature.tiering.write;
 
 import java.util.HashMap;
-import java.util.Map;
-import quire.feature.tiering.object.ObjectName;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
-import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.Tiers;
 import quire.model.Headroom;
 import quire.model.Ticks;
 import quire.model.entry.Payload;
-import quire.spi.BucketException;
 
 /** Decides when a journal's replicas may free what is in the bucket: after the local time, or sooner if one of them has a need. */
 final class Evictor {
@@ -30,9 +28,9 @@ final class Evictor {
     private static final int PIECES_PER_ENTRY = 8192;
 
     /** An object that the bucket refuses in so many rounds running, while it serves others, is as good as lost. */
-private static final int REFUSALS_OF_A_LOST_OBJECT = 3;
+    private static final int REFUSALS_OF_A_LOST_OBJECT = 3;
 
-private final LeaderTerm term;
+    private final LeaderTerm term;
     private final BucketDamage damage;
     private final Job job;
 
@@ -40,12 +38,11 @@ private final LeaderTerm term;
     private final Set<Run> spentRuns = new HashSet<>();
 
     private final Map<ObjectName, Integer> refusals = new HashMap<>();
-private long lastRoundMillis;
+    private long lastRoundMillis;
     private boolean isCutShort;
 
-/** The last round stopped at objects that are being uploaded again. */
-private boolean awaitsMending;
-
+    /** The last round stopped at objects that are being uploaded again. */
+    private boolean awaitsMending;
 
     /** No extent that is still local ends earlier. A new leader assumes the worst. */
     private long oldestLocalMillis;
@@ -116,10 +113,12 @@ private boolean awaitsMending;
         if (evictableBytes() > 0
                 && oldestLocalMillis <= now - keptMillis
                 && job.isReady()
-                && (isCutShort || (awaitsMending && damage.toUploadAgain().isEmpty()) || now - lastRoundMillis >= pauseMillis)) {
+                && (isCutShort
+                        || (awaitsMending && damage.toUploadAgain().isEmpty())
+                        || now - lastRoundMillis >= pauseMillis)) {
             isCutShort = false;
             awaitsMending = false;
-job.start(() -> evict(now - keptMillis));
+            job.start(() -> evict(now - keptMillis));
         }
     }
 
@@ -146,21 +145,24 @@ job.start(() -> evict(now - keptMillis));
                             oldestLocalMillis =
                                     Math.min(Math.min(lastRoundMillis, oldestNewMillis), round.oldestLeftMillis());
                             round.lost().forEach(damage::onCheckFailed);
-countRefusals(round.refused());
-awaitsMending = !damage.unreadable().containsAll(damage.toUploadAgain());
+                            countRefusals(round.refused());
+                            awaitsMending = !damage.unreadable().containsAll(damage.toUploadAgain());
                             List<Payload.Eviction> evictions = round.evictions();
-                            isCutShort = (round.isCutShort() && !evictions.isEmpty()) || refusals.values().stream().anyMatch(count -> count < REFUSALS_OF_A_LOST_OBJECT);
+                            isCutShort = (round.isCutShort() && !evictions.isEmpty())
+                                    || refusals.values().stream().anyMatch(count -> count < REFUSALS_OF_A_LOST_OBJECT);
                             return commit(evictions);
                         },
                         term.engine);
-}
+    }
 
-private void countRefusals(Set<ObjectName> refused) {
-refusals.keySet().retainAll(refused);
-for (ObjectName object : refused) {
-if (refusals.merge(object, 1, Integer::sum) >= REFUSALS_OF_A_LOST_OBJECT) { damage.onCheckFailed(object); }
-}
-}
+    private void countRefusals(Set<ObjectName> refused) {
+        refusals.keySet().retainAll(refused);
+        for (ObjectName object : refused) {
+            if (refusals.merge(object, 1, Integer::sum) >= REFUSALS_OF_A_LOST_OBJECT) {
+                damage.onCheckFailed(object);
+            }
+        }
+    }
 
     private CompletableFuture<Void> commit(List<Payload.Eviction> evictions) {
         return CompletableFuture.allOf(evictions.stream()

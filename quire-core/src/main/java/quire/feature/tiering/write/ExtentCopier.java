@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.spi.BucketException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
 import quire.model.entry.CommittedBatch;
+import quire.spi.BucketException;
 import quire.spi.PieceView;
 
 /**
@@ -28,7 +28,7 @@ final class ExtentCopier {
     private final LeaderTerm term;
     private final MapEdit edit;
     private final Set<ObjectName> lost;
-private final Set<ObjectName> unreadable;
+    private final Set<ObjectName> unreadable;
     private final int objectBytes;
     private final int readBytes;
     private final Map<ObjectName, SequentialReader> sources = new HashMap<>();
@@ -39,11 +39,12 @@ private final Set<ObjectName> unreadable;
     private long offset;
 
     /**
- * @param lost have failed their checks, so any error from the bucket counts as their loss
- * @param unreadable gets each object of which some retained batches can't be had. Its other extents are still copied.
- */
-    ExtentCopier(LeaderTerm term, MapEdit edit, List<ObjectUse> objects, Set<ObjectName> lost, Set<ObjectName> unreadable) {
-this.lost = lost;
+     * @param lost have failed their checks, so any error from the bucket counts as their loss
+     * @param unreadable gets each object of which some retained batches can't be had. Its other extents are still copied.
+     */
+    ExtentCopier(
+            LeaderTerm term, MapEdit edit, List<ObjectUse> objects, Set<ObjectName> lost, Set<ObjectName> unreadable) {
+        this.lost = lost;
         this.term = term;
         this.edit = edit;
         this.unreadable = unreadable;
@@ -107,10 +108,12 @@ this.lost = lost;
                 .checked(bytes -> new ObjectReader(bytes).read(extent, offset, readBytes))
                 .exceptionallyComposeAsync(
                         failure -> {
-                            if (Failures.isNoSuchObject(failure) || (lost.contains(object) && Failures.cause(failure) instanceof BucketException)) {
+                            if (Failures.isNoSuchObject(failure)
+                                    || (lost.contains(object) && Failures.cause(failure) instanceof BucketException)) {
                                 missing.add(object);
                             }
-                            return Failures.isLoss(failure) || missing.contains(object) ? completedFuture(readLocally(extent))
+                            return Failures.isLoss(failure) || missing.contains(object)
+                                    ? completedFuture(readLocally(extent))
                                     : CompletableFuture.failedFuture(failure);
                         },
                         term.bucket.worker());

@@ -1,9 +1,11 @@
 package quire.feature.tiering.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LateCopiesTest {
     private static final long TABLE = 1 << 20;
 

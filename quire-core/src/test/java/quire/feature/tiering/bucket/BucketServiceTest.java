@@ -33,7 +33,8 @@ class BucketServiceTest {
                     () -> 0,
                     () -> new byte[0]),
             () -> clusterId,
-            () -> Restoration.NONE, () -> SimulatedBucket.ALONE,
+            () -> Restoration.NONE,
+            () -> SimulatedBucket.ALONE,
             Runnable::run);
 
     private void run(int ticks) {

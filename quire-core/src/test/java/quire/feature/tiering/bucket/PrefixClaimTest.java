@@ -1,16 +1,18 @@
 package quire.feature.tiering.bucket;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quire.feature.tiering.SimulatedBucket;
+import quire.model.metadata.Restoration;
 import quire.spi.BucketHost;
 import quire.spi.BucketSettings;
-import java.util.stream.IntStream;
-import java.util.Map;
-import quire.model.metadata.Restoration;
-import java.util.Set;
-import quire.feature.tiering.SimulatedBucket;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Three nodes of one cluster, whose settings may differ. */
 class PrefixClaimTest {
     private static final long CLUSTER = 7;
@@ -21,9 +23,19 @@ class PrefixClaimTest {
     private boolean hasUploads;
 
     private BucketService start(int node, String prefix, int key) {
-        var host = new BucketHost(store.under(prefix), new BucketSettings(1000, 1000, 1 << 20, 1 << 10, 1 << 20), Runnable::run,
-                new SplittableRandom(2), () -> 0, () -> new byte[] {(byte) key});
-        var service = new BucketService(host, () -> CLUSTER, () -> Restoration.NONE, () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads), Runnable::run);
+        var host = new BucketHost(
+                store.under(prefix),
+                new BucketSettings(1000, 1000, 1 << 20, 1 << 10, 1 << 20),
+                Runnable::run,
+                new SplittableRandom(2),
+                () -> 0,
+                () -> new byte[] {(byte) key});
+        var service = new BucketService(
+                host,
+                () -> CLUSTER,
+                () -> Restoration.NONE,
+                () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads),
+                Runnable::run);
         running.put(node, service);
         run();
         return service;
@@ -31,7 +43,8 @@ class PrefixClaimTest {
 
     private void startAll() {
         IntStream.rangeClosed(1, 3).forEach(node -> start(node, "production/", 1));
-        assertThat(running.values()).allMatch(node -> node.mayWrite() && node.warnings().isEmpty());
+        assertThat(running.values())
+                .allMatch(node -> node.mayWrite() && node.warnings().isEmpty());
     }
 
     private void run() {
@@ -63,7 +76,8 @@ class PrefixClaimTest {
 
         NODES.forEach(node -> start(node, "prodution/", 1));
 
-        assertThat(running.values()).allMatch(node -> !node.mayWrite() && node.warnings().toString().contains("under another prefix"));
+        assertThat(running.values())
+                .allMatch(node -> !node.mayWrite() && node.warnings().toString().contains("under another prefix"));
     }
 
     @Test
@@ -78,7 +92,8 @@ class PrefixClaimTest {
         PrefixOwner.inherit(marks.bucket(), 8).join();
         assertThat(running.values()).allMatch(node -> node.confirmUsable().isCompletedExceptionally());
         run();
-        assertThat(running.values()).allMatch(node -> !node.mayWrite() && node.warnings().toString().contains("taken over"));
+        assertThat(running.values())
+                .allMatch(node -> !node.mayWrite() && node.warnings().toString().contains("taken over"));
     }
 
     @Test

@@ -58,7 +58,9 @@ final class TieredJournal implements ReplicaView {
         this.blockBytes = blockBytes;
         var settings = new BucketSettings(0, 1000, 64 * blockBytes, blockBytes, memoryBytes);
         var host = new BucketHost(bucket, settings, Runnable::run, new SplittableRandom(2), () -> 0, () -> new byte[0]);
-        reader = new TierReader(new BucketService(host, () -> 1, () -> Restoration.NONE, () -> SimulatedBucket.ALONE, engine::add), engine::add);
+        reader = new TierReader(
+                new BucketService(host, () -> 1, () -> Restoration.NONE, () -> SimulatedBucket.ALONE, engine::add),
+                engine::add);
         apply(new Payload.EpochStart(5));
     }
 

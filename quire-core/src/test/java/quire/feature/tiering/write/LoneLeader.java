@@ -83,7 +83,8 @@ final class LoneLeader {
         var connection = new BucketService(
                 new BucketHost(bucket, settings, tasks::add, new SplittableRandom(2), () -> 0, () -> new byte[0]),
                 cluster::clusterId,
-                cluster::restoration, () -> SimulatedBucket.ALONE,
+                cluster::restoration,
+                () -> SimulatedBucket.ALONE,
                 tasks::add);
         var barrier = new ReadBarrier(0, cluster, tasks::add, () -> completedFuture(true), () -> true);
         var row = new JournalRow(
