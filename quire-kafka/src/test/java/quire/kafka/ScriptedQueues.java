@@ -26,6 +26,9 @@ public final class ScriptedQueues implements QueueDesk {
     public final AtomicInteger departures = new AtomicInteger();
     public volatile QueueResult resultOfOrders = QueueResult.OK;
 
+    /** Orders are answered once this completes. */
+    public volatile CompletableFuture<Void> leaders = completedFuture(null);
+
     @Override
     public void attach(QueueHost host) {}
 
@@ -55,7 +58,7 @@ public final class ScriptedQueues implements QueueDesk {
     public CompletableFuture<Map<Long, QueueStatus>> order(String group, long ticket, List<QueueOrder> given) {
         orders.addAll(given);
         tickets.add(ticket);
-        return completedFuture(given.stream()
+        return leaders.thenApply(_ -> given.stream()
                 .collect(Collectors.toMap(
                         QueueOrder::partitionId, order -> QueueStatus.bare(order.partitionId(), resultOfOrders))));
     }

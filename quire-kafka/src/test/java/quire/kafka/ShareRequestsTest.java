@@ -8,12 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +33,7 @@ import quire.model.metadata.Topic;
 /** What the front end and the coordinator make of share groups' requests, before a stand-in for the queues. */
 class ShareRequestsTest {
     private static final String GROUP = "acme.workers";
+    private static final ApiMessage DELETION = new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP));
 
     private final SecureServer node = new SecureServer();
     private final ScriptedQueues queues = node.broker.queues;
@@ -156,6 +160,54 @@ class ShareRequestsTest {
         TestServer.await(
                 "it starts at the beginning",
                 () -> queues.orders.contains(new QueueOrder(jobs.partitionId(0), QueueOrder.Verb.START, 0)));
+    }
+
+    @Test
+    void deletionDropsTheQueuesOfAStartThatMayHaveHalfSucceeded() {
+        SecureServer.commit(client, "acme.first", jobs);
+        queues.resultOfOrders = QueueResult.UNAVAILABLE;
+        ask(ShareRequests.join(GROUP, "acme.jobs"));
+        ask(ShareRequests.join(GROUP, "acme.jobs").setMemberEpoch(-1));
+        assertThat(ask(DELETION)).containsExactly(Errors.COORDINATOR_NOT_AVAILABLE);
+        queues.resultOfOrders = QueueResult.OK;
+
+        assertThat(ask(DELETION)).isEmpty();
+
+        assertThat(queues.orders).containsOnlyOnce(new QueueOrder(jobs.partitionId(0), QueueOrder.Verb.DROP, 0));
+    }
+
+    @Test
+    void joinsAndResetsMustWaitWhileTheGroupsQueuesAreDropped() {
+        SecureServer.commit(client, "acme.first", jobs);
+        ApiMessage reset = ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.jobs", id);
+        assertThat(ask(reset)).isEmpty();
+        queues.leaders = new CompletableFuture<>();
+        try (RawClient deleter = node.connectAs("acme")) {
+            deleter.send(DELETION);
+            TestServer.await("the deletion has begun", () -> queues.orders.size() > 1);
+
+            assertThat(ask(ShareRequests.join(GROUP, "acme.jobs")))
+                    .containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            assertThat(ask(reset)).containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+            queues.leaders.complete(null);
+            TestServer.await(
+                    "the worker joins",
+                    () -> ask(ShareRequests.join(GROUP, "acme.jobs")).isEmpty());
+        }
+    }
+
+    @Test
+    void partitionsThatAResetOfANewGroupLeftOutStartWhereItsSettingSays() {
+        SecureServer.commit(client, "acme.first", jobs);
+        Topic wide = node.broker.createTopic("acme.wide", 2);
+        assertThat(ask(ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.wide", TopicIds.of(wide))))
+                .isEmpty();
+
+        ask(ShareRequests.join(GROUP, "acme.wide"));
+
+        assertThat(queues.orders)
+                .endsWith(new QueueOrder(wide.partitionId(1), QueueOrder.Verb.START, QueueOrder.LATEST));
     }
 
     private static ApiMessage setting(String name, String value) {

@@ -173,6 +173,11 @@ public final class Topic {
         return exists ? (int) index : -1;
     }
 
+    /** How many partitions it was created with. */
+    public int firstPartitionCount() {
+        return additions.length == 0 ? partitionCount() : firstIndexOf(additions[0]);
+    }
+
     /** The topic's creation counts as the growth before the first. */
     private long addition(int growth) {
         return growth < 0 ? number << PieceIds.NUMBER_SHIFT : additions[growth];

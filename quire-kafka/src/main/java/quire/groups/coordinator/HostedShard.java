@@ -53,6 +53,7 @@ final class HostedShard implements GroupWork {
     final GroupTimers timers;
     final PatternTasks patterns;
     final LostQueues lostQueues = new LostQueues();
+    final QueueChanges queueChanges = new QueueChanges();
     final long loadedNanos = System.nanoTime();
 
     private final EmbeddedGroupCoordinator library;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import quire.broker.Broker;
@@ -38,7 +39,7 @@ final class LostQueues {
     }
 
     /** @param started the partitions in which the group should have a queue */
-    static void restart(Broker broker, String groupId, long ticket, Map<Uuid, Set<Integer>> started) {
+    static CompletableFuture<?> restart(Broker broker, String groupId, long ticket, Map<Uuid, Set<Integer>> started) {
         ClusterState cluster = broker.cluster();
         List<QueueOrder> questions = started.entrySet().stream()
                 .flatMap(each -> Stream.ofNullable(TopicIds.find(cluster.catalog(), null, each.getKey()))
@@ -49,7 +50,7 @@ final class LostQueues {
                 .map(id -> new QueueOrder(id, QueueOrder.Verb.DESCRIBE, 0))
                 .toList();
         QueueDesk desk = broker.service(QueueDesk.class);
-        var _ = desk.order(groupId, 0, questions)
+        return desk.order(groupId, 0, questions)
                 .thenCompose(statuses -> desk.order(
                         groupId,
                         ticket,

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
@@ -81,19 +81,19 @@ public final class ShareGroupTurn {
     /** A member is assigned a partition only once its queue's start has committed there. */
     public CompletableFuture<ShareGroupHeartbeatResponseData> heartbeat(
             RequestContext context, ShareGroupHeartbeatRequestData request, int promptMillis) {
-        Set<Uuid> knownTopics = new HashSet<>();
+        if (request.memberEpoch() == 0) {
+            shard.queueChanges.requireNoAdministration(groupId);
+        }
         Map<Uuid, Set<Integer>> started = new HashMap<>();
         return write(state -> {
                     var result = state.shareGroupHeartbeat(EmbeddedGroupCoordinator.caller(context), request);
-                    if (result.response().getValue().isPresent()) {
-                        knownTopics.addAll(
-                                state.initializedShareGroupPartitions(groupId).keySet());
-                        takeTicket();
-                    } else if (request.memberEpoch() >= 0
-                            && shard.lostQueues.isCheckDue(
-                                    groupId, broker.cluster().acceptedLosses())) {
+                    if (result.response().getValue().isPresent()
+                            || (request.memberEpoch() >= 0
+                                    && shard.lostQueues.isCheckDue(
+                                            groupId, broker.cluster().acceptedLosses()))) {
                         started.putAll(state.initializedShareGroupPartitions(groupId));
                         takeTicket();
+                        shard.queueChanges.beginStart(groupId);
                     }
                     if (!result.records().isEmpty() && request.memberEpoch() >= 0) {
                         // The group is changing, and each further step waits for a heartbeat.
@@ -101,15 +101,31 @@ public final class ShareGroupTurn {
                     }
                     return result;
                 })
-                .whenComplete((_, failure) -> {
-                    if (failure == null && !started.isEmpty()) {
-                        LostQueues.restart(broker, groupId, ticket, started);
+                .whenComplete((result, failure) -> {
+                    if (ticket != 0 && failure != null) {
+                        shard.queueChanges.endStart(groupId);
+                    } else if (ticket != 0 && result.getValue().isEmpty()) {
+                        var _ = endingStart(LostQueues.restart(broker, groupId, ticket, started));
                     }
                 })
                 .thenCompose(result -> result.getValue()
-                        .map(wanted -> start(wanted.groupTopicPartitionData().topicsData(), knownTopics)
+                        .map(wanted -> endingStart(
+                                        start(wanted.groupTopicPartitionData().topicsData(), topicsReadAmong(started)))
                                 .thenApply(_ -> result.getKey()))
                         .orElseGet(() -> completedFuture(result.getKey())));
+    }
+
+    private CompletableFuture<?> endingStart(CompletableFuture<?> start) {
+        return start.whenComplete((_, _) -> shard.queueChanges.endStart(groupId));
+    }
+
+    /** Workers start all of a topic's partitions. A reset may have named only some. */
+    private Set<Uuid> topicsReadAmong(Map<Uuid, Set<Integer>> started) {
+        return started.entrySet().stream()
+                .filter(each -> TopicIds.find(catalog, null, each.getKey()) instanceof Topic topic
+                        && IntStream.range(0, topic.firstPartitionCount()).allMatch(each.getValue()::contains))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** It syncs first, since the group's settings were often made just before, through another node. The next heartbeat repeats what fails. */
@@ -139,7 +155,10 @@ public final class ShareGroupTurn {
                 .orderFor(partitionId);
     }
 
-    /** A topic counts as started only if all its partitions are, or the rest would later be taken for added ones. */
+    /**
+     * A topic's partitions count as started only if all are, or the rest would later be taken for added ones. Some may have queues all the
+     * same, so the topic itself is recorded, for a deletion to find.
+     */
     private CompletableFuture<Void> recordStarts(
             List<TopicData<PartitionStateData>> topics, Map<Long, QueueStatus> statuses) {
         Map<Uuid, Set<Integer>> started = new HashMap<>();
@@ -149,6 +168,7 @@ public final class ShareGroupTurn {
                 Set<Integer> indexes = topic.partitions().stream()
                         .map(PartitionStateData::partition)
                         .collect(Collectors.toSet());
+                started.put(topic.topicId(), Set.of());
                 (errorOf(topic, statuses) == Errors.NONE ? started : failed).put(topic.topicId(), indexes);
             }
             return shard.group(groupId) instanceof ShareGroup
@@ -161,7 +181,10 @@ public final class ShareGroupTurn {
 
     public CompletableFuture<AlterShareGroupOffsetsResponseData> alterOffsets(
             AlterShareGroupOffsetsRequestData request) {
-        takeTicket();
+        return administer(() -> reset(request));
+    }
+
+    private CompletableFuture<AlterShareGroupOffsetsResponseData> reset(AlterShareGroupOffsetsRequestData request) {
         return write(state -> state.alterShareGroupOffsets(groupId, request)).thenCompose(result -> {
             List<TopicData<PartitionStateData>> topics =
                     result.getValue().groupTopicPartitionData().topicsData();
@@ -186,7 +209,11 @@ public final class ShareGroupTurn {
 
     public CompletableFuture<DeleteShareGroupOffsetsResponseData> deleteOffsets(
             DeleteShareGroupOffsetsRequestData request) {
-        takeTicket();
+        return administer(() -> dropTopics(request));
+    }
+
+    private CompletableFuture<DeleteShareGroupOffsetsResponseData> dropTopics(
+            DeleteShareGroupOffsetsRequestData request) {
         return write(state -> state.initiateDeleteShareGroupOffsets(groupId, request))
                 .thenCompose(begun -> {
                     if (begun.topLevelErrorCode() != Errors.NONE.code()) {
@@ -213,7 +240,18 @@ public final class ShareGroupTurn {
 
     /** Drops the queues of a group that has no members, and then takes the last step in the group's next turn. */
     <T> CompletableFuture<T> afterDroppingQueues(Supplier<CompletableFuture<T>> lastStep) {
+        return administer(() -> dropAll().thenCompose(_ -> inNextTurn(lastStep)));
+    }
+
+    /** The library refuses the change at once if the group has members. */
+    private <T> CompletableFuture<T> administer(Supplier<CompletableFuture<T>> change) {
         takeTicket();
+        return shard.group(groupId) instanceof ShareGroup group && !group.isEmpty()
+                ? change.get()
+                : shard.queueChanges.administer(groupId, change);
+    }
+
+    private CompletableFuture<Void> dropAll() {
         return write(state -> state.sharePartitionDeleteRequests(List.of(groupId)))
                 .thenCompose(requests -> {
                     var request = requests.get(groupId);
@@ -223,18 +261,31 @@ public final class ShareGroupTurn {
                     return request.getValue() == Errors.NONE
                             ? drop(request.getKey().groupTopicPartitionData().topicsData())
                             : Futures.refuse(request.getValue());
-                })
-                .thenCompose(_ -> inNextTurn(lastStep));
+                });
     }
 
-    /** The library remembers what is being deleted, so the client's retry finishes what fails here. */
+    /**
+     * It takes all the topics' partitions, since a start that failed may have left queues in any. It drops none unless every leader answers.
+     * The library remembers what is being deleted, so the client's retry finishes what fails after that.
+     */
     private CompletableFuture<Void> drop(List<TopicData<PartitionIdData>> topics) {
-        return order(topics, (_, id, _) -> new QueueOrder(id, QueueOrder.Verb.DROP, 0))
-                .thenAccept(statuses -> {
-                    if (statuses.values().stream().anyMatch(status -> status.result() != QueueResult.OK)) {
-                        throw Errors.COORDINATOR_NOT_AVAILABLE.exception("A partition's leader didn't answer.");
-                    }
-                });
+        List<Long> ids = topics.stream()
+                .flatMap(each -> Stream.ofNullable(TopicIds.find(catalog, null, each.topicId())))
+                .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(topic::partitionId))
+                .toList();
+        return orderAll(ids, QueueOrder.Verb.DESCRIBE).thenCompose(_ -> orderAll(ids, QueueOrder.Verb.DROP));
+    }
+
+    private CompletableFuture<Void> orderAll(List<Long> partitionIds, QueueOrder.Verb verb) {
+        List<QueueOrder> orders =
+                partitionIds.stream().map(id -> new QueueOrder(id, verb, 0)).toList();
+        return broker.service(QueueDesk.class).order(groupId, ticket, orders).thenAccept(statuses -> {
+            if (statuses.values().stream()
+                    .map(QueueStatus::result)
+                    .anyMatch(result -> result != QueueResult.OK && result != QueueResult.NO_QUEUE)) {
+                throw Errors.COORDINATOR_NOT_AVAILABLE.exception("A partition's leader didn't answer.");
+            }
+        });
     }
 
     /** The partitions in which the group has been started, by topic. */
