@@ -29,7 +29,7 @@ public final class QueueBudget {
     /** A journal may have so many shares, while the node uses less than this part of all its own. */
     private static final int BORROWED_SHARES = 4;
 
-    /** What a tenant may have though others have filled the journal's share, until that is exceeded by half. */
+    /** What a tenant may have though others have filled the journal, unless both that and the node hold twice their shares. */
     private static final long ASSURED_BYTES = 16 << 10;
 
     private final Supplier<Queues> committed;
@@ -64,20 +64,22 @@ public final class QueueBudget {
     /** It is exact only up to what one queue can use. */
     long spareBytes(String tenant) {
         measure();
-        long spare = spareBytes(tenant, journalBytes);
-        return spare < (long) Deliveries.MAX_UNFINISHED * Range.BYTES
-                        && weightOnNode.getAsLong() < nodeBytes / BORROWED_SHARES
-                ? spareBytes(tenant, Math.min(MAX_JOURNAL_BYTES, BORROWED_SHARES * journalBytes))
-                : spare;
-    }
-
-    private long spareBytes(String tenant, long share) {
         Queues queues = committed.get();
         long own = queues.weightOf(tenant) + extraByTenant.getLong(tenant);
-        long free = share - queues.weight() - extra;
-        return Math.max(
-                Math.min(ASSURED_BYTES - own, free + share / 2),
-                Math.min(Math.min(MAX_TENANT_BYTES, share / 2) - own, free));
+        long all = queues.weight() + extra;
+        long spare = spareOf(journalBytes, own, all);
+        if (spare >= (long) Deliveries.MAX_UNFINISHED * Range.BYTES) {
+            return spare;
+        }
+        long onNode = weightOnNode.getAsLong();
+        if (onNode < nodeBytes / BORROWED_SHARES) {
+            spare = spareOf(Math.min(MAX_JOURNAL_BYTES, BORROWED_SHARES * journalBytes), own, all);
+        }
+        return all < 2 * journalBytes || onNode / 2 < nodeBytes ? Math.max(spare, ASSURED_BYTES - own) : spare;
+    }
+
+    private static long spareOf(long share, long own, long all) {
+        return Math.min(Math.min(MAX_TENANT_BYTES, share / 2) - own, share - all);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -36,7 +37,7 @@ class OffsetMapTest {
             assertThat(map.runs())
                     .map(OffsetMap.Run::from)
                     .isEqualTo(model.keySet().stream()
-                            .filter(offset -> !model.get(offset).equals(model.get(offset - 1)))
+                            .filter(offset -> !Objects.equals(model.get(offset), model.get(offset - 1)))
                             .toList());
         }
     }
