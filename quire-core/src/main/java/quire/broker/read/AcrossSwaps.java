@@ -44,10 +44,11 @@ record AcrossSwaps(Replica replica) {
         });
     }
 
-    /** Only the successor knows whether it has deleted the messages or copied them. */
+    /** Only the successor knows whether it has deleted the messages or copied them. A copied state may skip the seal. */
     private boolean wasFreedBySuccessor(Partition held, long startBefore) {
-        return held.piece().sealed()
-                && (held.startOffset() != startBefore || replica.state().partition(held.id()) != held);
+        Partition now = replica.state().partition(held.id());
+        return now == null
+                || ((held.piece().sealed() || now.piece().sealed()) && (now != held || now.startOffset() != startBefore));
     }
 
     private int lastCopyOf(long pieceId) {

@@ -83,6 +83,11 @@ public final class DataFiles {
         return changes;
     }
 
+    /** The files that have gone since the last {@link #takeChanges}. */
+    public List<DataFile> newlyRemoved() {
+        return List.copyOf(newlyRemoved);
+    }
+
     /** Whether any of these addresses is in a file that is in use, or was at the last {@link #takeChanges}. */
     public boolean heldAnyOf(long fromAddress, long toAddress) {
         Map.Entry<Long, DataFile> last = byAddress.lowerEntry(toAddress);
