@@ -13,6 +13,8 @@ public enum Outcome {
     TIMED_OUT,
     /** A disk is nearly full. Nothing was appended; worth retrying. */
     DISK_FULL,
+    /** It is the partition's first batch, and the nodes have no heap for another partition. Nothing was appended. */
+    HEAP_FULL,
     /** The tenant stores all that its quota allows. Nothing was appended. */
     OVER_QUOTA,
     /** An operator has suspended the tenant. Nothing was appended. */

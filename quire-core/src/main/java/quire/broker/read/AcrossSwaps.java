@@ -48,7 +48,8 @@ record AcrossSwaps(Replica replica) {
     private boolean wasFreedBySuccessor(Partition held, long startBefore) {
         Partition now = replica.state().partition(held.id());
         return now == null
-                || ((held.piece().sealed() || now.piece().sealed()) && (now != held || now.startOffset() != startBefore));
+                || ((held.piece().sealed() || now.piece().sealed())
+                        && (now != held || now.startOffset() != startBefore));
     }
 
     private int lastCopyOf(long pieceId) {

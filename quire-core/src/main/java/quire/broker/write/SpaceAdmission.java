@@ -13,6 +13,7 @@ import quire.model.Headroom;
 import quire.model.Network;
 import quire.model.Outcome;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.HeapLimits;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 import quire.partition.JournalState;
@@ -24,12 +25,19 @@ import quire.spi.ReadBarrier;
 
 /** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
 public final class SpaceAdmission implements NodeService {
+    private static final long UNCOUNTED = -1;
+
+    private final ClusterState cluster;
+    private final IntFunction<@Nullable JournalState> held;
     private final Tenants tenants;
     private final StoredBytesCensus census;
     private final StoredBytesQuota quota;
     private final QuietReserve reserve;
     private final ArchivePace pace;
     private final ReadBarrier barrier;
+
+    /** In all of this node's replicas. It is counted at most once in a tick. */
+    private long heldPartitions = UNCOUNTED;
 
     /**
      * @param inSync gives a journal's committed state, or null unless this node is in its in-sync set
@@ -55,6 +63,8 @@ public final class SpaceAdmission implements NodeService {
                         ? state
                         : null,
                 leads);
+        this.cluster = cluster;
+        this.held = held;
         this.tenants = cluster.catalog().tenants();
         this.census = new StoredBytesCensus(self, local, cluster::topology, network, calls);
         this.quota = new StoredBytesQuota(self, cluster, local, census);
@@ -94,12 +104,27 @@ public final class SpaceAdmission implements NodeService {
         if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
             return Outcome.DISK_FULL;
         }
+        if (held.apply(journal) instanceof JournalState state
+                && state.nextOffset(write.pieceId()) == 0
+                && isHeapFull(journal)) {
+            return Outcome.HEAP_FULL;
+        }
         return switch (quota.check(
                 tenant, write.route().partitionId(), write.batch().length())) {
             case FITS -> Outcome.OK;
             case OVER -> Outcome.OVER_QUOTA;
             case UNSURE -> Outcome.UNAVAILABLE;
         };
+    }
+
+    /** Whether no more partitions may be opened. The followers are taken to hold about as many as this node. */
+    boolean isHeapFull(int journal) {
+        if (heldPartitions == UNCOUNTED) {
+            heldPartitions = cluster.topology().journals().stream()
+                    .mapToLong(row -> held.apply(row.id()) instanceof JournalState state ? state.partitionCount() : 0)
+                    .sum();
+        }
+        return heldPartitions >= HeapLimits.writtenPartitions(cluster.topology(), journal);
     }
 
     /** Whether the disks are full, and mostly of other tenants' messages or of something else. */
@@ -146,6 +171,7 @@ public final class SpaceAdmission implements NodeService {
 
     @Override
     public void tick() {
+        heldPartitions = UNCOUNTED;
         census.tick();
         quota.tick();
         reserve.tick();

@@ -256,7 +256,9 @@ public final class CheckpointWriter {
         inventory.files.forEach(file -> dataFiles.put(file.address(), file));
         files.segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
         // A segment may have come and gone since the inventory, which then lacks the sorted files that replace it.
-        files.newlyRemoved().stream().filter(file -> !file.isSorted()).forEach(file -> dataFiles.put(file.address(), file));
+        files.newlyRemoved().stream()
+                .filter(file -> !file.isSorted())
+                .forEach(file -> dataFiles.put(file.address(), file));
         List<Checkpoint.ReplicaImage> images = new ArrayList<>();
         List<Checkpoint.ReplicaImage> forNewPair = new ArrayList<>();
         List<Checkpoint.TransferImage> transfers = new ArrayList<>();

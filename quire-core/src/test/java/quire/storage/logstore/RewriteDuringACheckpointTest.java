@@ -1,9 +1,9 @@
 package quire.storage.logstore;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.storage.StoreConfig;
 
@@ -29,9 +29,14 @@ class RewriteDuringACheckpointTest {
             }
             journal.expire(0, 0);
             workload.running().tick();
-            for (long before = checkpointBytes(workload); workload.running().step(); before = checkpointBytes(workload)) {
+            for (long before = checkpointBytes(workload);
+                    workload.running().step();
+                    before = checkpointBytes(workload)) {
                 if (checkpointBytes(workload) != before) {
-                    assertThat(new StoreInspector(workload.disk().copy()).verify().problems()).isEmpty();
+                    assertThat(new StoreInspector(workload.disk().copy())
+                                    .verify()
+                                    .problems())
+                            .isEmpty();
                 }
             }
         }

@@ -180,6 +180,9 @@ final class PartitionWrite implements Consumer<AppendResult> {
             answer.setErrorMessage("A disk of this partition's journal is nearly full.");
         } else if (result.outcome() == Outcome.OVER_QUOTA) {
             answer.setErrorMessage("The tenant has stored all that its quota allows.");
+        } else if (result.outcome() == Outcome.HEAP_FULL) {
+            answer.setErrorMessage(
+                    "The nodes have no memory for another written partition. An operator must add some.");
         } else if (result.outcome() == Outcome.SUSPENDED) {
             answer.setErrorMessage("An operator has suspended the tenant.");
         } else if (result.outcome() == Outcome.INVALID_TRANSACTION_STATE) {
@@ -246,7 +249,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
             case UNAVAILABLE, TOO_MANY_TRANSACTIONS -> Errors.NOT_ENOUGH_REPLICAS;
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-            case OVER_QUOTA, SUSPENDED, TRANSACTION_TOO_LARGE -> Errors.POLICY_VIOLATION;
+            case OVER_QUOTA, HEAP_FULL, SUSPENDED, TRANSACTION_TOO_LARGE -> Errors.POLICY_VIOLATION;
             // The name may be another topic's by now. The client finds out when it asks for the leader.
             case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.NOT_LEADER_OR_FOLLOWER;
             case OUT_OF_ORDER_SEQUENCE ->
