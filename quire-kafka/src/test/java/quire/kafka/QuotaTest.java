@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -76,6 +77,25 @@ class QuotaTest {
 
             node.setQuotas("acme", Map.of());
             assertThat(Requests.outcome(second)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aWriteThatIsStillArrivingAlreadyHoldsUpItsTenantsOtherConnections() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_IN, SCANT));
+        try (RawClient second = node.connectAs("acme")) {
+            byte[] frame = acme.frame(
+                    Requests.produce("acme.orders", 0, Requests.batch(KILOBYTES_100)), Requests.PRODUCE_BY_NAME);
+            long received = node.server.stats().bytesIn();
+            acme.write(Arrays.copyOf(frame, frame.length - 1));
+            TestServer.await(
+                    "nearly all has been read", () -> node.server.stats().bytesIn() >= received + frame.length - 1);
+
+            Requests.send(second, "acme.orders", 0, Requests.batch("waits"));
+            TestServer.await("the second has come", () -> node.server.stats().bytesIn() >= received + frame.length);
+            acme.write(new byte[] {frame[frame.length - 1]});
+
+            assertThat(Requests.acknowledgement(acme).baseOffset()).isZero();
         }
     }
 

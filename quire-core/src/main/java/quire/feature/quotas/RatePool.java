@@ -22,7 +22,8 @@ final class RatePool {
     /** A node that uses all of the smallest share reports once a second. */
     private static final long SILENCE_MILLIS = 1500;
 
-    private record Demand(double perSecond, long endsNanos) {}
+    /** @param debtEndsNanos until when the node lets nothing in, for its own debt */
+    private record Demand(double perSecond, long endsNanos, long debtEndsNanos) {}
 
     private final long limit;
     private final TokenBucket spent;
@@ -37,21 +38,35 @@ final class RatePool {
     RateShare report(int node, RateUse use, int nodes, long nowNanos) {
         spent.spend(use.amount(), limit, nowNanos);
         spent.forgiveBeyond(RateMeter.MAX_DEBT_SECONDS + nodes, limit);
-        double credit = spent.credit(limit, nowNanos);
         demands.remove(node);
         forgetSilent(nowNanos);
+        double credit = spent.credit(limit, nowNanos);
+        credit = Math.max(credit, Math.min(0, credit + waitedOff(use, nowNanos)));
         double share = mostBesideOthers(Math.max(limit + credit / SETTLING_SECONDS, LEAST_PART * limit));
         demands.put(node, demandOf(use, nowNanos));
         return new RateShare(Math.min((long) Math.ceil(share), use.limit()), (long)
                 (1000 * Math.max(0, -credit) / ((1 - LEAST_PART) * limit)));
     }
 
+    /** The part of the debt that the nodes are waiting off by themselves, which must not be paid again by smaller shares. */
+    private double waitedOff(RateUse reported, long nowNanos) {
+        double nanos = MILLISECONDS.toNanos(reported.debtMillis());
+        for (Demand other : demands.values()) {
+            nanos += Math.max(0, other.debtEndsNanos() - nowNanos);
+        }
+        return nanos / 1e9 * limit / (demands.size() + 1);
+    }
+
     private static Demand demandOf(RateUse use, long nowNanos) {
         long millis = Math.max(use.millis(), RateExchange.REPORT_MILLIS);
+        long debtEndsNanos = nowNanos + MILLISECONDS.toNanos(use.debtMillis());
         return use.wantsMore()
                 ? new Demand(
-                        Double.POSITIVE_INFINITY, nowNanos + MILLISECONDS.toNanos(use.debtMillis() + SILENCE_MILLIS))
-                : new Demand(1000.0 * use.amount() / millis, nowNanos + MILLISECONDS.toNanos(millis + SILENCE_MILLIS));
+                        Double.POSITIVE_INFINITY, debtEndsNanos + MILLISECONDS.toNanos(SILENCE_MILLIS), debtEndsNanos)
+                : new Demand(
+                        1000.0 * use.amount() / millis,
+                        nowNanos + MILLISECONDS.toNanos(millis + SILENCE_MILLIS),
+                        debtEndsNanos);
     }
 
     /** The max-min fair share of one more node, if it wanted all that it could get. */

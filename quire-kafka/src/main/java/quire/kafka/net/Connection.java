@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.Caller;
@@ -320,6 +321,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return Progress.BLOCKED;
         }
         if (!whole) {
+            if (route.key() == ApiKeys.PRODUCE) {
+                allowance.chargeArrivingWrite(inbox.frameBytes());
+            }
             return Progress.NEEDS_BYTES;
         }
         if (visitor.isRevoked()) {

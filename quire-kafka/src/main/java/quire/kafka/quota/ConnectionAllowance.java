@@ -29,6 +29,7 @@ public final class ConnectionAllowance {
 
     private @Nullable Account reader;
 
+    private boolean hasChargedArrivingWrite;
     private boolean isHoldingFetch;
     private long fetchHeldUntilNanos;
 
@@ -84,9 +85,18 @@ public final class ConnectionAllowance {
         boolean isWrite = key == ApiKeys.PRODUCE;
         own.spendRequests(1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST));
         if (isWrite) {
-            own.owe(Quota.BYTES_IN, frameBytes);
+            chargeArrivingWrite(frameBytes);
+            hasChargedArrivingWrite = false;
         }
         return workDebtMillis(key);
+    }
+
+    /** As soon as a Produce request is let in, so that its tenant's other connections wait while it is being read. */
+    public void chargeArrivingWrite(int frameBytes) {
+        if (own != null && !hasChargedArrivingWrite) {
+            hasChargedArrivingWrite = true;
+            own.owe(Quota.BYTES_IN, frameBytes);
+        }
     }
 
     /** The debt of the quota that pays for such a request's work beside the event loops. Any thread may ask. */

@@ -40,6 +40,20 @@ class ClusterRatesTest {
         assertThat(longestWaitMillis).isLessThan(3000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void requestsThatAreEachWorthSecondsGetTheWholeQuota(int nodes) {
+        long sent = 0;
+        for (int step = 0; step < 1500; step++) {
+            for (int node = 0; node < nodes; node++) {
+                sent += send(node, 4 * LIMIT);
+            }
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(sent / 150.0 / LIMIT).isBetween(0.9, 1.1);
+    }
+
     @Test
     void lightNodesKeepTheirTrafficBesideAFloodThatGetsTheRest() {
         IntToDoubleFunction demand = node -> node == 0 ? FLOOD : 0.1 / node;

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.model.Outcome;
 import quire.model.metadata.AdminResult;
-import quire.model.metadata.PartitionLimits;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.PartitionLimits;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedPartition;
 
@@ -38,6 +38,7 @@ class HeapLimitsTest {
 
     private AdminResult creationAmong(int topics) {
         var counts = new PartitionLimits.Counts(topics, topics);
-        return PartitionLimits.check("new", 0, 1, counts, _ -> 0, new ClusterState().catalog().tenants(), cluster.topology());
+        return PartitionLimits.check(
+                "new", 0, 1, counts, _ -> 0, new ClusterState().catalog().tenants(), cluster.topology());
     }
 }
