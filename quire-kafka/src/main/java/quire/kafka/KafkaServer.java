@@ -108,7 +108,7 @@ public final class KafkaServer implements AutoCloseable {
         apis.addAll(new QuotaAdmin(directory).specs());
 
         List<ApiRoute> routes = apis.stream()
-                .map(api -> StaleMetadataDisconnector.addTo(routeTo(api), broker))
+                .map(api -> StaleMetadataDisconnector.addTo(routeTo(api, directory), broker))
                 .toList();
         port.open(
                 tls == null
@@ -127,11 +127,11 @@ public final class KafkaServer implements AutoCloseable {
         return new KafkaServer(port, fetch, accounts, apis);
     }
 
-    private static ApiRoute routeTo(ApiSpec api) {
+    private static ApiRoute routeTo(ApiSpec api, PartitionLocator directory) {
         return switch (api.serving()) {
             case ApiSpec.ByEndpoint own -> ApiRoute.to(api, own.endpoints());
             case ApiSpec.ByHandler handled -> {
-                var endpoint = new HandlerEndpoint(api, AccessPolicy.guard(handled, api.audited()));
+                var endpoint = new HandlerEndpoint(api, AccessPolicy.guard(handled, api.audited(), directory));
                 yield ApiRoute.to(api, (_, _) -> endpoint);
             }
         };

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -84,6 +85,23 @@ final class HttpRoutes {
 
     /** Called on the port's one thread, which health checks must always find free. */
     CompletableFuture<Response> answer(Request request) {
+        if (!request.method().equals("POST") || !request.pass().caller().isUnrestricted()) {
+            return route(request);
+        }
+        // An operator's order may be refused before it gets to where its outcome is recorded.
+        return completedFuture(request).thenCompose(this::route).whenComplete((_, failure) -> {
+            if (failure != null) {
+                request.pass()
+                        .audit(
+                                request.path() + " " + request.parameters(),
+                                "refused: "
+                                        + Objects.requireNonNullElse(failure.getCause(), failure)
+                                                .getMessage());
+            }
+        });
+    }
+
+    private CompletableFuture<Response> route(Request request) {
         return switch (request.method() + " " + request.path()) {
             case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
             case "GET /health/serving" ->
@@ -271,6 +289,9 @@ final class HttpRoutes {
         if (self.quorum() == null || self.mayVote()) {
             throw new ApiException(
                     ApiException.CONFLICT, "node " + self.id() + " is not a controller that waits to vote");
+        }
+        if (!self.quorum().needsOperator() && node.broker().sync().join()) {
+            throw new ApiException(ApiException.CONFLICT, "a controller is at work, so there is no loss to accept");
         }
         if (request.presence().isGone()) {
             throw new ApiException(ApiException.UNAVAILABLE, "its caller had gone");

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.http.ApiException;
@@ -31,13 +32,16 @@ final class ClusterWatch {
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(250);
 
     private final List<Address> seeds;
-    private final HttpAccess access;
+    private final Supplier<HttpAccess> files;
+    private volatile HttpAccess access;
     private final Map<String, String> ipByHost = new ConcurrentHashMap<>();
     private volatile DoorReport latest;
 
-    ClusterWatch(List<Address> seeds, HttpAccess access, DoorReport first) {
+    /** @param files reads the login and the trust store, which is done again after each failure */
+    ClusterWatch(List<Address> seeds, Supplier<HttpAccess> files, DoorReport first) {
         this.seeds = seeds;
-        this.access = access;
+        this.files = files;
+        access = files.get();
         latest = first;
     }
 
@@ -84,6 +88,7 @@ final class ClusterWatch {
                     LOG.warn("{} doesn't say which nodes there are, so another is asked: {}", asked, e.getMessage());
                 }
                 LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+                access = files.get();
             }
             resolve(latest);
         }

@@ -1,10 +1,13 @@
 package quire.cli.door;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,6 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
+import quire.cli.support.Poll;
 import quire.http.ApiException;
 import quire.http.Json;
 import quire.http.report.DoorReport;
@@ -91,6 +95,8 @@ public final class DoorCommand {
                     "%nExample:%n  quire door run --dir /var/lib/quire-door --client-config door.properties -b quire1.example.com:9092,quire2.example.com:9092")
     static final class Run implements Callable<Integer> {
         private static final Duration STEP = Duration.ofMillis(100);
+        private static final Duration PATIENCE_FOR_PORTS = Duration.ofSeconds(10);
+        private static final int HIGHEST_PORT = 65_535;
 
         /** Fewer come with every reload. */
         private static final int FAILURES_TO_REPORT = 50;
@@ -111,15 +117,44 @@ public final class DoorCommand {
             HaproxyConfig config = door.config();
             var _ = Haproxy.program();
             Files.createDirectories(dir);
-            var cluster = new ClusterWatch(door.api.bootstrap.addresses(), door.api.bootstrap.access(), firstReport());
+            try (var lock = FileChannel.open(file("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                if (lock.tryLock() == null) {
+                    throw new CommandFailure("another door is running in " + dir);
+                }
+                return run(config);
+            }
+        }
+
+        private int run(HaproxyConfig config) throws IOException, InterruptedException {
+            var cluster =
+                    new ClusterWatch(door.api.bootstrap.addresses(), door.api.bootstrap::rereadAccess, firstReport());
             cluster.start();
-            String text = config.text(cluster.resolvedNodes());
+            List<DoorReport.Node> nodes = cluster.resolvedNodes().stream()
+                    .filter(node -> config.addressOf(node).port() <= HIGHEST_PORT)
+                    .toList();
+            takePorts(config, nodes);
+            String text = config.text(nodes);
             try (var haproxy = new Haproxy(file("cfg"), text)) {
                 Runtime.getRuntime().addShutdownHook(new Thread(haproxy::close));
                 Files.writeString(file("pid"), haproxy.master().pid() + "\n");
                 keep(new DoorKeeper(config, cluster, haproxy, text), cluster, haproxy.master());
                 throw new CommandFailure(
                         "HAProxy exited with " + haproxy.master().exitValue());
+            }
+        }
+
+        private void takePorts(HaproxyConfig config, List<DoorReport.Node> nodes) throws IOException {
+            String pid =
+                    Files.exists(file("pid")) ? Files.readString(file("pid")).strip() : "";
+            if (pid.matches("\\d{1,18}")) {
+                Haproxy.endLeftOver(Long.parseLong(pid), file("cfg"));
+            }
+            for (DoorReport.Node node : nodes) {
+                if (!Poll.until(
+                        PATIENCE_FOR_PORTS,
+                        () -> Reloader.obstacleTo(node, config).isEmpty())) {
+                    throw new CommandFailure(Reloader.obstacleTo(node, config).orElse("a port was busy; try again"));
+                }
             }
         }
 
@@ -133,7 +168,12 @@ public final class DoorCommand {
                     DoorReport report = cluster.latest();
                     if (!report.digest().equals(saved)) {
                         Files.move(
-                                Files.write(file("new"), Json.write(report)),
+                                Files.write(
+                                        file("new"),
+                                        Json.write(report),
+                                        StandardOpenOption.CREATE,
+                                        StandardOpenOption.TRUNCATE_EXISTING,
+                                        StandardOpenOption.SYNC),
                                 file("json"),
                                 StandardCopyOption.ATOMIC_MOVE);
                         saved = report.digest();

@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quire.http.report.DoorReport;
 
 /**
@@ -14,15 +12,12 @@ import quire.http.report.DoorReport;
  * checks no node any more, so the present one's verdicts are carried out on it from here.
  */
 final class DoorKeeper {
-    private static final Logger LOG = LoggerFactory.getLogger(DoorKeeper.class);
-
     /** A former worker may have been making a connection while its others were reset. */
     private static final int STEPS_BETWEEN_SWEEPS = 30;
 
-    private final HaproxyConfig config;
+    private final Reloader reloader;
     private final ClusterWatch cluster;
     private final Haproxy haproxy;
-    private String text;
     private Verdicts carriedOut = new Verdicts(Set.of(), Set.of(), List.of());
     private int stepsToSweep;
 
@@ -40,10 +35,9 @@ final class DoorKeeper {
 
     /** @param text what HAProxy was started with */
     DoorKeeper(HaproxyConfig config, ClusterWatch cluster, Haproxy haproxy, String text) {
-        this.config = config;
+        this.reloader = new Reloader(config, haproxy, text);
         this.cluster = cluster;
         this.haproxy = haproxy;
-        this.text = text;
     }
 
     /** If it fails, as it may during a reload, the next one makes up for that. */
@@ -61,15 +55,7 @@ final class DoorKeeper {
                 down,
                 fenced.stream().map(node -> HaproxyConfig.nameOf(node.id())).collect(Collectors.toSet()),
                 haproxy.formerWorkers()));
-        List<DoorReport.Node> nodes = cluster.resolvedNodes();
-        String wanted = config.text(nodes);
-        if (!wanted.equals(text)) {
-            LOG.info(
-                    "Reloading for the nodes {}",
-                    nodes.stream().map(DoorReport.Node::id).toList());
-            haproxy.reload(wanted);
-            text = wanted;
-        }
+        reloader.step(cluster.resolvedNodes());
     }
 
     /** The controller is quicker than the checks. A node that still serves is spared, in case the news is old. */

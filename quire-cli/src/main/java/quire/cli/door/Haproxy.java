@@ -1,6 +1,7 @@
 package quire.cli.door;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -47,8 +49,19 @@ public final class Haproxy implements AutoCloseable {
                         + " `apt install haproxy`, `dnf install haproxy` or `brew install haproxy`"));
     }
 
+    /** Ends the one that a killed door has left. It would share the ports, and follow no change. The id may be another process's by now. */
+    static void endLeftOver(long pid, Path config) {
+        ProcessHandle.of(pid)
+                .filter(process -> process.info()
+                        .commandLine()
+                        .filter(line -> line.contains(" -W -db -S ") && line.contains(" -f " + config))
+                        .isPresent())
+                .ifPresent(ProcessHandle::destroy);
+    }
+
     Haproxy(Path config, String text) throws IOException {
-        this.config = Files.writeString(config, text);
+        this.config = config;
+        write(text);
         // Not beside the configuration, since a socket's path may have only about a hundred characters.
         socket = Files.createTempDirectory("quire-door").resolve("master");
         master = new ProcessBuilder(program().toString(), "-W", "-db", "-S", socket.toString(), "-f", config.toString())
@@ -62,17 +75,39 @@ public final class Haproxy implements AutoCloseable {
 
     /** New connections go to a new worker. The former one keeps its own, but checks no node any more. */
     void reload(String text) throws IOException {
-        Files.writeString(config, text);
+        write(text);
         var _ = ask("reload");
+    }
+
+    private void write(String text) throws IOException {
+        Files.writeString(config, "global\n  description " + digestOf(text) + "\n\n" + text);
+    }
+
+    private static String digestOf(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
+    }
+
+    /** Whether the present worker has that configuration. The master doesn't say whether a reload has worked. */
+    boolean runs(String text) throws IOException {
+        return askWorker("show info", "Uptime").contains(digestOf(text));
+    }
+
+    /** The names of the present worker's sections. */
+    Set<String> servedNodes() throws IOException {
+        return askWorker("show backend", "# name").lines().collect(Collectors.toSet());
+    }
+
+    private String askWorker(String command, String expected) throws IOException {
+        String answer = ask("@1 " + command);
+        if (!answer.contains(expected)) {
+            throw new IOException("HAProxy has no worker yet");
+        }
+        return answer;
     }
 
     /** The nodes that the present worker has taken out, by their sections' names. */
     Set<String> downNodes() throws IOException {
-        String state = ask("@1 show servers state");
-        if (!state.contains("srv_op_state")) {
-            throw new IOException("HAProxy has no worker yet");
-        }
-        return STOPPED.matcher(state)
+        return STOPPED.matcher(askWorker("show servers state", "srv_op_state"))
                 .results()
                 .map(found -> found.group(1))
                 .collect(Collectors.toCollection(HashSet::new));

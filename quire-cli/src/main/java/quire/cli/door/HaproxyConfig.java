@@ -28,6 +28,10 @@ public record HaproxyConfig(Address base, @Nullable String source, boolean tls, 
         return "node" + id;
     }
 
+    Address addressOf(Node node) {
+        return new Address(base.host(), base.port() + node.id());
+    }
+
     /** For an HAProxy that {@link DoorKeeper} doesn't look after. deploy/haproxy.cfg is this, for three nodes. */
     public String standaloneText(List<Node> nodes) {
         return """
@@ -44,9 +48,9 @@ public record HaproxyConfig(Address base, @Nullable String source, boolean tls, 
         var text = new StringBuilder("""
                 defaults
                   mode tcp
-                %s  # Longer than a node lets a connection idle.
-                  timeout client 15m
-                  timeout server 15m
+                %s  # Longer than a node lets a connection idle, or a queue's worker hold a lock.
+                  timeout client 13h
+                  timeout server 13h
                   # A client that a node has hung up on must not keep its place here.
                   timeout client-fin 5s
                   # A node is down once two checks in a row have failed, or gone unanswered for 1.5 s. That is twice
@@ -68,13 +72,15 @@ public record HaproxyConfig(Address base, @Nullable String source, boolean tls, 
                     listen %1$s
                       bind %2$s
                       stick-table type ipv6 size 100k expire 1m store conn_cur,conn_rate(10s)
+                      # Before it is counted, or clients that keep trying would keep their address out for good.
+                      tcp-request connection reject if { src,ipmask(32,64),table_conn_rate(%1$s) ge %3$d }
                       tcp-request connection track-sc0 src,ipmask(32,64)
                       tcp-request connection track-sc1 src,ipmask(32,64) table addresses
-                      tcp-request connection reject if { sc0_conn_cur gt %3$d } || { sc0_conn_rate gt %3$d } || { sc1_conn_cur gt %4$d }
+                      tcp-request connection reject if { sc0_conn_cur gt %3$d } || { sc1_conn_cur gt %4$d }
                       server %5$s %6$s check port %7$d%8$s on-marked-up shutdown-backup-sessions
                     """.formatted(
                             nameOf(node.id()),
-                            new Address(base.host(), base.port() + node.id()),
+                            addressOf(node),
                             perAddress / 2,
                             perAddress,
                             OWN,

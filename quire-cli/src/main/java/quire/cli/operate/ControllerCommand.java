@@ -133,9 +133,10 @@ public final class ControllerCommand {
                     VERDICT_TIMEOUT,
                     () -> voters.stream()
                             .anyMatch(voter -> voter.status() != null && isInLaterEra(voter, lossesBefore)))) {
-                throw new CommandFailure("controller " + first.node()
-                        + " was told, but the controllers have not gone on; see `quire controller list`,"
-                        + " start any that is absent, on an empty disk if need be, and try again if they still wait");
+                throw new CommandFailure(
+                        "controller " + first.node()
+                                + " was told, but the controllers have not gone on; see `quire controller list`,"
+                                + " start any that is absent, on an empty disk only if its own is lost, and try again if they still wait");
             }
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(
@@ -183,12 +184,24 @@ public final class ControllerCommand {
                     voters.stream().filter(voter -> voter.status() != null).count();
             int majority = voters.size() / 2 + 1;
             if (running < majority) {
-                throw new CommandFailure("only %d of %d controllers run; start %d, with empty disks if need be"
-                        .formatted(running, voters.size(), majority));
+                throw new CommandFailure(
+                        "only %d of %d controllers run; start %d, with empty disks only where theirs are lost"
+                                .formatted(running, voters.size(), majority));
             }
             boolean hasGoneBack = waiting.stream().anyMatch(Voter::needsOperator);
             if (running - waiting.size() >= majority && !hasGoneBack) {
                 throw new CommandFailure("a majority of the controllers may vote, so there is no loss to accept");
+            }
+            for (Voter voter : voters) {
+                // Its leader may be out of reach of the node that was asked.
+                if (!hasGoneBack
+                        && voter.status() instanceof QuorumStatus status
+                        && status.mayVote()
+                        && status.hears().contains(status.leaderId())) {
+                    throw new CommandFailure(
+                            "controller %d follows controller %d, so there is no loss to accept; see `quire controller list`"
+                                    .formatted(voter.node(), status.leaderId()));
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package quire.cli.support;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -13,6 +14,7 @@ import quire.cli.local.LocalSecurity;
 import quire.http.client.HttpAccess;
 import quire.input.ClientConfigFile;
 import quire.input.HostPort;
+import quire.input.InputException;
 import quire.model.metadata.Address;
 
 /** Says which cluster a command is for. */
@@ -69,6 +71,21 @@ public final class Bootstrap {
             access = settings().map(HttpAccess::of).orElse(HttpAccess.OPEN);
         }
         return access;
+    }
+
+    /** For a command that outlives certificates and passwords. If the files can't be read now, it keeps what it has. */
+    public synchronized HttpAccess rereadAccess() {
+        HttpAccess before = access();
+        ClientConfigFile read = settings;
+        try {
+            settings = null;
+            access = null;
+            return access();
+        } catch (InputException | UncheckedIOException _) {
+            settings = read;
+            access = before;
+            return before;
+        }
     }
 
     /** Those in the trust store of the client settings, if they have one. */

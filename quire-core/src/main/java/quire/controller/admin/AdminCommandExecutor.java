@@ -59,7 +59,8 @@ public final class AdminCommandExecutor {
         this.acceptLoss = acceptLoss;
         this.movePartitions = movePartitions;
         this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
-        this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending);
+        this.tenants = new TenantEditor(
+                state.catalog().tenants(), catalog, pending, state.versions().allows(2));
         this.groups = new GroupEditor(state.catalog(), pending);
         this.nextProducerId = state.nextProducerId();
     }

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.controller.commit.PendingCommit;
+import quire.model.metadata.Acl;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
@@ -30,10 +31,13 @@ final class TenantEditor {
     private final Tenants committed;
     private final CatalogEditor topics;
     private final PendingCommit pending;
+    private final boolean remembersRoles;
     private final Map<String, Tenant> edited = new HashMap<>();
     private final Map<String, TenantAcls> editedAcls = new HashMap<>();
 
-    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending) {
+    /** @param remembersRoles whether the cluster version allows {@link Tenant#formerRestricted} */
+    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending, boolean remembersRoles) {
+        this.remembersRoles = remembersRoles;
         this.committed = committed;
         this.topics = topics;
         this.pending = pending;
@@ -44,8 +48,7 @@ final class TenantEditor {
             case TenantCommand.Create(Tenant tenant, long salt, boolean onlyIfUnused) ->
                 create(tenant, salt, onlyIfUnused);
             case TenantCommand.Delete(String name, boolean withTopics) -> delete(name, withTopics);
-            case TenantCommand.PutLogin(Login login) ->
-                edit(login.tenant(), tenant -> tenant.with(keepingRole(login, tenant)));
+            case TenantCommand.PutLogin(Login login) -> putLogin(login);
             case TenantCommand.Revoke(String login) -> edit(Login.tenantOf(login), tenant -> tenant.without(login));
             case TenantCommand.SelfService own -> serve(own);
             case TenantCommand.SetQuotas(String name, var limits) -> editOrAdopt(name, row -> withLimits(row, limits));
@@ -71,17 +74,34 @@ final class TenantEditor {
     }
 
     /**
-     * A new password must not make an owner of a restricted login, even if a leak or a loss of metadata has had it revoked. Then
-     * only its ACLs tell what it was. They have no say over the tenant's own name, so that an operator can always add an owner.
+     * A new password must not make an owner of a restricted login, even if a leak or a loss of metadata has had it revoked.
+     * Only the tenant's own name always returns as an owner, so that an operator can always add one.
      */
-    private Login keepingRole(Login login, Tenant tenant) {
+    private AdminResult putLogin(Login login) {
         String name = login.name();
-        boolean wasRestricted = tenant.login(name) instanceof Login present
-                ? present.restricted()
-                : !name.equals(tenant.name())
-                        && aclsOf(tenant.name()).acls().stream()
-                                .anyMatch(acl -> acl.login().equals(name));
-        return new Login(name, login.verifier(), login.shortNames(), login.restricted() || wasRestricted);
+        if (!(current(login.tenant()) instanceof Tenant tenant)) {
+            return notFound(login.tenant());
+        }
+        Login present = tenant.login(name);
+        boolean wasRestricted = present != null && present.restricted();
+        if (present == null && !name.equals(tenant.name())) {
+            wasRestricted = tenant.formerRestricted().contains(name) || hasAclFor(name, tenant);
+            if (!wasRestricted && (!remembersRoles || tenant.mayHaveForgottenRoles()) && hasAclFor(Acl.ANY, tenant)) {
+                return AdminResult.refused(
+                        Code.INVALID,
+                        "%s may be a revoked restricted login, which must not return as an owner; have the tenant add it, or rotate %s%s"
+                                .formatted(
+                                        name,
+                                        tenant.name(),
+                                        remembersRoles ? "" : ", or run `quire upgrade finalize` if the login is new"));
+            }
+        }
+        return put(tenant.with(
+                new Login(name, login.verifier(), login.shortNames(), login.restricted() || wasRestricted)));
+    }
+
+    private boolean hasAclFor(String login, Tenant tenant) {
+        return aclsOf(tenant.name()).acls().stream().anyMatch(acl -> acl.login().equals(login));
     }
 
     private TenantAcls aclsOf(String name) {
@@ -184,8 +204,10 @@ final class TenantEditor {
                     Code.INVALID,
                     "%s can have %d logins, named %s or %s.LABEL".formatted(name, Tenant.MAX_LOGINS, name, name));
         }
-        edited.put(name, tenant);
-        pending.add(new Change.PutTenant(tenant));
+        Tenant row =
+                remembersRoles && current(name) instanceof Tenant before ? tenant.rememberingRolesIn(before) : tenant;
+        edited.put(name, row);
+        pending.add(new Change.PutTenant(row));
         return AdminResult.OK;
     }
 

@@ -309,6 +309,9 @@ public final class CatalogRescue {
         if (!theirs.deleted()) {
             safer = withLongerCap(safer, theirs).withSuspension(safer.suspended() || theirs.suspended());
         }
+        if (state.versions().allows(2)) {
+            safer = safer.rememberingRolesIn(ours == null ? safer : ours).rememberingRolesIn(theirs);
+        }
         if (!safer.equals(ours)) {
             tenants.put(name, safer);
         }

@@ -1,11 +1,16 @@
 package quire.feature.usage;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -56,7 +61,8 @@ public final class HourlyBills {
             long[] stored = new long[hours];
             long level = storedAtEnd;
             for (int index = hours - 1; index >= 0; index--) {
-                stored[index] = level;
+                // The archive has the growth of messages that an accepted loss has taken, but not their end.
+                stored[index] = Math.max(0, level);
                 level -= bill.storedBytes[index];
             }
             UnaryOperator<long[]> begun = all -> Arrays.copyOf(all, Math.clamp(latestHour + 1L - firstHour, 0, hours));
@@ -71,12 +77,27 @@ public final class HourlyBills {
 
     private record Source(int journal, Payer payer) {}
 
+    /** One of a journal's closed hours. After an accepted loss its serial is used again, but for a later hour. */
+    private record HourId(int journal, long serial, int hour) {
+        static HourId of(LedgerExtract extract, int index) {
+            return new HourId(
+                    extract.journal(),
+                    extract.firstSerial() + index,
+                    extract.hours().get(index).hour());
+        }
+    }
+
     private final int firstHour;
     private final int presentHour;
     private final int hours;
     private final Function<Payer, Optional<String>> billName;
     private final Map<Integer, Long> firstKeptSerials = new HashMap<>();
-    private final Map<Source, Long> lastArchivedSerials = new HashMap<>();
+    private final Set<HourId> keptHours = new HashSet<>();
+
+    /** Each journal's archived hours are numbered as they come, so that a payer needs one bit for each. */
+    private final Map<Integer, Long2IntMap> archivedHoursByJournal = new HashMap<>();
+
+    private final Map<Source, BitSet> billedHours = new HashMap<>();
     private final SortedMap<String, Draft> drafts = new TreeMap<>();
 
     /** It is after the present one if the clocks have been put back. */
@@ -110,6 +131,7 @@ public final class HourlyBills {
                         .forEach(balance ->
                                 draftOf(balance).ifPresent(draft -> draft.storedAtEnd += balance.storedBytes()));
                 addRows(ledger.balances(), ledger.hours());
+                IntStream.range(0, ledger.hours().size()).forEach(index -> keptHours.add(HourId.of(ledger, index)));
             }
         }
     }
@@ -119,20 +141,32 @@ public final class HourlyBills {
         return firstKeptSerials.values().stream().anyMatch(serial -> serial > 0);
     }
 
-    /** In the archive's order. It ignores hours that the journal's ledger still had, and repeats, which come no earlier than their originals. */
+    /** It ignores hours that the journal's ledger still had, and repeats. */
     public void addArchived(LedgerExtract part) {
-        if (part.firstSerial() >= firstKeptSerials.getOrDefault(part.journal(), 0L)) {
-            return;
-        }
-        List<Balance> unseen = new ArrayList<>();
-        for (Balance balance : part.balances()) {
-            var source = new Source(part.journal(), balance.payer());
-            if (lastArchivedSerials.getOrDefault(source, -1L) < part.firstSerial()) {
-                lastArchivedSerials.put(source, part.firstSerial());
-                unseen.add(balance);
+        List<Balance> wanted = part.balances().stream()
+                .filter(balance -> billName.apply(balance.payer()).isPresent())
+                .toList();
+        for (int index = 0; index < part.hours().size(); index++) {
+            HourId id = HourId.of(part, index);
+            if (!wanted.isEmpty() && !keptHours.contains(id)) {
+                addRows(markBilled(id, wanted), List.of(part.hours().get(index)));
             }
         }
-        addRows(unseen, part.hours());
+    }
+
+    /** Returns those that hadn't been billed for the hour before. */
+    private List<Balance> markBilled(HourId id, List<Balance> balances) {
+        Long2IntMap numbers = archivedHoursByJournal.computeIfAbsent(id.journal(), _ -> new Long2IntOpenHashMap());
+        int number = numbers.computeIfAbsent(id.serial() << Integer.SIZE | id.hour(), _ -> numbers.size());
+        List<Balance> unbilled = new ArrayList<>();
+        for (Balance balance : balances) {
+            BitSet billed = billedHours.computeIfAbsent(new Source(id.journal(), balance.payer()), _ -> new BitSet());
+            if (!billed.get(number)) {
+                billed.set(number);
+                unbilled.add(balance);
+            }
+        }
+        return unbilled;
     }
 
     private Optional<Draft> draftOf(Balance balance) {

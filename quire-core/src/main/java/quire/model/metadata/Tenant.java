@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 
 /**
  * A tenant's row in the catalog. Topics don't need one: it is there for logins and quotas.
@@ -16,6 +17,7 @@ import quire.model.codec.ByteWriter;
  * @param suspended whether its logins and all writes to its topics are refused
  * @param deleted the row is kept only for its id, so that the next tenant of this name adopts nothing of the last
  * @param formerId the id that the last tenant had, until the name is given to another, so that its last bill has nothing of those before it
+ * @param formerRestricted the names of the latest restricted logins that it has lost, so that none returns as an owner
  */
 public record Tenant(
         String name,
@@ -25,7 +27,8 @@ public record Tenant(
         Map<Quota, Long> quotas,
         boolean suspended,
         boolean deleted,
-        TenantId formerId) {
+        TenantId formerId,
+        @Since(2) List<String> formerRestricted) {
     /** Names the row that holds the quotas of tenants that have none of their own. */
     public static final String DEFAULTS = "*";
 
@@ -34,10 +37,13 @@ public record Tenant(
 
     public static final int MAX_LOGINS = 16;
 
+    private static final int MAX_FORMER_LOGINS = 32;
+
     public Tenant {
         logins = List.copyOf(logins);
         hasHadLogin |= !logins.isEmpty();
         quotas = Map.copyOf(quotas);
+        formerRestricted = List.copyOf(formerRestricted);
     }
 
     public Tenant(
@@ -48,7 +54,7 @@ public record Tenant(
             Map<Quota, Long> quotas,
             boolean suspended,
             boolean deleted) {
-        this(name, id, logins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST);
+        this(name, id, logins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST, List.of());
     }
 
     /** As it is asked for. The controller gives it its id. */
@@ -64,19 +70,27 @@ public record Tenant(
     /** What is left of it. A name can be deleted again, since a client that lingers can make new topics under it. */
     public Tenant afterDeletion() {
         return new Tenant(
-                name, id.afterDeletion(), List.of(), false, Map.of(), false, true, hasLastBill() ? formerId : id);
+                name,
+                id.afterDeletion(),
+                List.of(),
+                false,
+                Map.of(),
+                false,
+                true,
+                hasLastBill() ? formerId : id,
+                List.of());
     }
 
     /** A row for whoever uses the name after its deletion. It takes a login or a quota to make that another tenant. */
     public Tenant revived() {
         // In a live row, FIRST means that there is no last bill. This id owns the same stamp.
         TenantId former = deleted && formerId.equals(TenantId.FIRST) ? new TenantId(0, TenantId.NONE) : formerId;
-        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, false, former);
+        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, false, former, formerRestricted);
     }
 
     /** Only what says whose its bills and offsets are. */
     public Tenant bare() {
-        return new Tenant(name, id, List.of(), false, Map.of(), false, deleted, formerId);
+        return new Tenant(name, id, List.of(), false, Map.of(), false, deleted, formerId, List.of());
     }
 
     private boolean hasLastBill() {
@@ -111,19 +125,37 @@ public record Tenant(
     }
 
     private Tenant withLogins(List<Login> newLogins) {
-        return new Tenant(name, id, newLogins, hasHadLogin, quotas, suspended, deleted);
+        return new Tenant(
+                name, id, newLogins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST, formerRestricted);
+    }
+
+    /** Remembers the restricted logins that another row of this tenant has or had, and this one lacks. It takes cluster version 2. */
+    public Tenant rememberingRolesIn(Tenant other) {
+        Stream<String> lost =
+                other.logins.stream().filter(Login::restricted).map(Login::name).filter(each -> login(each) == null);
+        List<String> names = Stream.of(formerRestricted.stream(), other.formerRestricted.stream(), lost)
+                .flatMap(some -> some)
+                .distinct()
+                .toList();
+        List<String> latest = names.subList(Math.max(0, names.size() - MAX_FORMER_LOGINS), names.size());
+        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, deleted, formerId, latest);
+    }
+
+    public boolean mayHaveForgottenRoles() {
+        return formerRestricted.size() >= MAX_FORMER_LOGINS;
     }
 
     public Tenant withQuotas(Map<Quota, Long> newQuotas) {
-        return new Tenant(name, id, logins, hasHadLogin, newQuotas, suspended, deleted);
+        return new Tenant(
+                name, id, logins, hasHadLogin, newQuotas, suspended, deleted, TenantId.FIRST, formerRestricted);
     }
 
     public Tenant withSuspension(boolean isSuspended) {
-        return new Tenant(name, id, logins, hasHadLogin, quotas, isSuspended, deleted, formerId);
+        return new Tenant(name, id, logins, hasHadLogin, quotas, isSuspended, deleted, formerId, formerRestricted);
     }
 
     public Tenant withId(TenantId newId) {
-        return new Tenant(name, newId, logins, hasHadLogin, quotas, suspended, deleted, formerId);
+        return new Tenant(name, newId, logins, hasHadLogin, quotas, suspended, deleted, formerId, formerRestricted);
     }
 
     public void write(ByteWriter out) {
@@ -135,8 +167,11 @@ public record Tenant(
                 .bool(suspended)
                 .bool(deleted);
         // Most rows have none, and a missing field reads as just that.
-        if (!formerId.equals(TenantId.FIRST)) {
+        if (!formerId.equals(TenantId.FIRST) || !formerRestricted.isEmpty()) {
             out.struct(formerId, TenantId::write);
+        }
+        if (!formerRestricted.isEmpty()) {
+            out.list(formerRestricted, (login, o) -> o.string(login));
         }
     }
 
@@ -149,6 +184,7 @@ public record Tenant(
                 Quota.readKnown(in),
                 in.bool(),
                 in.bool(),
-                in.struct(TenantId::read));
+                in.struct(TenantId::read),
+                in.list(ByteReader::string));
     }
 }

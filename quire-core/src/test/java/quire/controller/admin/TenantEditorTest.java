@@ -42,6 +42,7 @@ class TenantEditorTest {
 
     private final ClusterState state = new ClusterState();
     private final Random salts = new Random(1);
+    private boolean remembersRoles = true;
 
     TenantEditorTest() {
         apply(IntStream.rangeClosed(1, 3)
@@ -58,7 +59,7 @@ class TenantEditorTest {
     private List<Code> commit(AdminCommand... commands) {
         var pending = new PendingCommit(state.topology());
         var topics = new CatalogEditor(state.catalog(), pending, new JournalPool(PoolLayout.of(0, 4)), _ -> {});
-        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending);
+        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending, remembersRoles);
         var groups = new GroupEditor(state.catalog(), pending);
         List<Code> codes = new ArrayList<>();
         for (AdminCommand command : commands) {
@@ -323,6 +324,33 @@ class TenantEditorTest {
         assertThat(tenants.login("acme.app")).isEqualTo(new Login("acme.app", "b", false, true));
         assertThat(tenants.login("acme")).isEqualTo(new Login("acme", "c"));
         assertThat(tenants.login("acme.2027")).isEqualTo(new Login("acme.2027", "d"));
+    }
+
+    @Test
+    void aRevokedRestrictedLoginThatNoAclNamesComesBackRestricted() {
+        Login owner = ACME.logins().getFirst();
+        commit(new TenantCommand.Create(ACME, 1), new TenantCommand.SetVerifier(owner, "acme.app", "", "a"));
+        commit(new TenantCommand.Revoke("acme.app"));
+        commit(new TenantCommand.SetQuotas("acme", Map.of()), new TenantCommand.SetSuspended("acme", false));
+
+        commit(new TenantCommand.PutLogin(new Login("acme.app", "b")));
+
+        assertThat(state.catalog().tenants().login("acme.app")).isEqualTo(new Login("acme.app", "b", false, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 40"})
+    void aLoginWhoseRoleIsNotRememberedIsNotAddedBesideAnAclForAll(boolean isFinalised, int revoked) {
+        remembersRoles = isFinalised;
+        Login owner = ACME.logins().getFirst();
+        List<Acl> forAll = List.of(new Acl(2, "a", false, Acl.ANY, "*", 3, true));
+        commit(new TenantCommand.Create(ACME, 1), new TenantCommand.ChangeAcls(owner, forAll, List.of()));
+        for (int n = 0; n < revoked; n++) {
+            commit(new TenantCommand.SetVerifier(owner, "acme." + n, "", "a"), new TenantCommand.Revoke("acme." + n));
+        }
+
+        assertThat(commit(new TenantCommand.PutLogin(new Login("acme.0", "b")), new TenantCommand.PutLogin(owner)))
+                .containsExactly(Code.INVALID, Code.OK);
     }
 
     @Test

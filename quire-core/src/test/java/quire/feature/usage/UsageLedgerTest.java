@@ -284,4 +284,29 @@ class UsageLedgerTest {
         var total = new Charge(new Payer("acme", tenantId), new Traffic(bytesIn, 0, 0));
         return new Carried(3, sinceMillis, run, folded, List.of(total));
     }
+
+    @Test
+    void hoursOnBothSidesOfALossAreBilledOnceThoughTheyShareSerials() {
+        LedgerExtract before = archiveTwoHoursFrom(100);
+        ledger = newLedger();
+        sizes.clear();
+        LedgerExtract after = archiveTwoHoursFrom(103);
+
+        HourlyBills.Bill bill = hours(100, 105, List.of(before, after, after)).getFirst();
+
+        assertThat(bill.bytesIn()).containsExactly(10, 10, 0, 10, 10);
+        assertThat(bill.storedBytes()).containsExactly(0, 0, 0, 10, 20);
+    }
+
+    private LedgerExtract archiveTwoHoursFrom(int first) {
+        apply(new UsageEntry.BillPiece(1, ACME));
+        for (int hour = first; hour < first + 2; hour++) {
+            apply(new UsageEntry.StartHour(hour));
+            write(1, 10);
+        }
+        LedgerExtract archived = everything();
+        apply(new UsageEntry.StartHour(first + 2));
+        apply(new UsageEntry.DropHours(2));
+        return archived;
+    }
 }

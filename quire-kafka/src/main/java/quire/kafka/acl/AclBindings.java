@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetAddress;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.PatternType;
@@ -31,6 +33,7 @@ public record AclBindings(String tenant, Namespace leftOut) {
     private static final String USER = KafkaPrincipal.USER_TYPE + ":";
     private static final int MAX_NAME_BYTES = 255;
     private static final int MAX_HOST_CHARS = 49;
+    private static final Pattern TOPIC_CHARACTERS = Pattern.compile(Topic.LEGAL_CHARS + "*");
     private static final Set<ResourceType> TYPES =
             EnumSet.of(ResourceType.TOPIC, ResourceType.GROUP, ResourceType.TRANSACTIONAL_ID, ResourceType.CLUSTER);
 
@@ -88,6 +91,9 @@ public record AclBindings(String tenant, Namespace leftOut) {
         require(leftOut.contains(name), "With this login, your names begin with " + leftOut.prefix());
         String stored = leftOut.toShort(name);
         require(isPrefix || !stored.equals(Acl.ANY), "A * stands only alone. Use a prefixed ACL.");
+        require(
+                type != ResourceType.TOPIC || TOPIC_CHARACTERS.matcher(stored).matches(),
+                "A topic's name has only letters, digits, '.', '_' and '-'. A * stands only alone, so use a prefixed ACL without one.");
         require(
                 stored.getBytes(UTF_8).length <= MAX_NAME_BYTES,
                 "An ACL's name can have " + MAX_NAME_BYTES + " bytes.");

@@ -8,6 +8,8 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.PartitionLocator;
+import quire.kafka.cluster.StaleMetadataException;
 import quire.kafka.quota.RecentRefusals;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Audited;
@@ -18,15 +20,31 @@ import quire.kafka.spec.RequiredAccess;
 public final class AccessPolicy {
     private AccessPolicy() {}
 
-    public static ApiSpec.Handler<ApiMessage> guard(ApiSpec.ByHandler api, Audited audited) {
-        return (context, request) -> context.principal() == KafkaPrincipal.ANONYMOUS
-                ? api.handler().apply(context, request)
-                : serve(api, audited, context, request);
+    public static ApiSpec.Handler<ApiMessage> guard(ApiSpec.ByHandler api, Audited audited, PartitionLocator locator) {
+        return (context, request) -> {
+            if (context.principal() == KafkaPrincipal.ANONYMOUS) {
+                return api.handler().apply(context, request);
+            }
+            RequiredAccess access = api.access().apply(request);
+            Caller caller = context.caller();
+            if (caller.rights() == null || access.needs().stream().allMatch(need -> isAllowed(need, caller))) {
+                return serve(api, audited, access, context, request);
+            }
+            // Clients take a refusal as final, and this node may not have heard of a grant yet.
+            return locator.whenCurrent(
+                            () -> {
+                                if (caller.isRevoked()) {
+                                    throw new StaleMetadataException("the login has been revoked");
+                                }
+                                return serve(api, audited, access, context, request);
+                            },
+                            context.executor())
+                    .thenCompose(reply -> reply);
+        };
     }
 
     private static CompletableFuture<? extends ApiMessage> serve(
-            ApiSpec.ByHandler api, Audited audited, RequestContext context, ApiMessage request) {
-        RequiredAccess access = api.access().apply(request);
+            ApiSpec.ByHandler api, Audited audited, RequiredAccess access, RequestContext context, ApiMessage request) {
         Errors refusal = refusalOf(access, context, false);
         if (refusal != Errors.NONE) {
             RequestAudit.refused(context, refusal);

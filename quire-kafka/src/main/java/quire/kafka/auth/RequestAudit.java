@@ -1,10 +1,13 @@
 package quire.kafka.auth;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
@@ -44,13 +47,37 @@ final class RequestAudit {
             ApiMessage request,
             ApiMessage response,
             @Nullable Throwable failure) {
-        List<String> subjects = subjects(access, request);
+        if (failure == null && response instanceof DeleteTopicsResponseData deleted) {
+            // Only the reply has the name of a topic that was given by its id, and says which of several are gone.
+            deleted.responses().stream()
+                    .collect(Collectors.groupingBy(
+                            topic -> Errors.forCode(topic.errorCode()),
+                            TreeMap::new,
+                            Collectors.mapping(RequestAudit::nameOf, Collectors.toList())))
+                    .forEach((error, topics) -> record(
+                            context,
+                            topics,
+                            error == Errors.NONE
+                                    ? DONE
+                                    : Map.of(error, topics.size()).toString()));
+            return;
+        }
         String result = failure == null
                 ? outcome(response)
                 : Errors.forException(failure).name();
         String outcome = !isDryRun(request) ? result : result.equals(DONE) ? "dry run" : "dry run: " + result;
+        record(context, subjects(access, request), outcome);
+    }
+
+    private static String nameOf(DeleteTopicsResponseData.DeletableTopicResult topic) {
+        return topic.name() == null || topic.name().isEmpty() ? "id:" + topic.topicId() : topic.name();
+    }
+
+    private static void record(RequestContext context, List<String> subjects, String outcome) {
         for (int from = 0; from < subjects.size(); from += NAMES_PER_LINE) {
-            List<String> some = subjects.subList(from, Math.min(subjects.size(), from + NAMES_PER_LINE));
+            List<String> some = subjects.subList(from, Math.min(subjects.size(), from + NAMES_PER_LINE)).stream()
+                    .map(name -> name.substring(0, Math.min(name.length(), MAX_NAME_CHARS)))
+                    .toList();
             shareOf(context)
                     .record(
                             context.principal().getName(),
@@ -76,7 +103,6 @@ final class RequestAudit {
                                 .filter(need -> need.type() != ResourceType.CLUSTER)
                                 .flatMap(need -> need.names().stream()),
                         Stream.concat(ids, access.subjects().stream()))
-                .map(name -> name.substring(0, Math.min(name.length(), MAX_NAME_CHARS)))
                 .toList();
     }
 

@@ -44,6 +44,11 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
     public Response create(Request request) {
         List<AdminCommand> commands = Stream.of(request.json(TenantReport.Wanted[].class))
                 .<AdminCommand>map(wanted -> {
+                    if (wanted == null || nameOf(wanted).equals(Tenant.DEFAULTS)) {
+                        throw new ApiException(
+                                ApiException.BAD_REQUEST,
+                                "each tenant needs a name, which can't be " + Tenant.DEFAULTS);
+                    }
                     List<Login> logins = wanted.verifier() == null
                             ? List.of()
                             : List.of(login(wanted, wanted.names() != TenantReport.Names.FULL));

@@ -1,5 +1,7 @@
 package quire.http.bills;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -8,13 +10,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.feature.usage.LedgerExtract;
 import quire.feature.usage.UsageArchive;
+import quire.kafka.batch.RecordFields;
+import quire.kafka.batch.StoredRecords;
 import quire.model.codec.MalformedException;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Catalog;
@@ -67,13 +71,23 @@ record ArchivePartition(Topic topic, Route route) {
                 throw new MalformedException("offset " + offset + " has just been deleted");
             }
             for (CommittedBatch batch : batches) {
-                for (var message : MemoryRecords.readableRecords(
-                                ByteBuffer.wrap(batch.bytes().array()))
-                        .records()) {
-                    each.accept(UsageArchive.decode(message.hasValue() ? message.value() : ByteBuffer.allocate(0)));
-                }
+                decode(batch.bytes(), each);
                 offset = batch.endOffset();
             }
+        }
+    }
+
+    /** An operator can write anything to the topic, and none of our own messages is larger than a batch. */
+    private static void decode(BatchBytes batch, Consumer<LedgerExtract> each) {
+        try (var messages = new StoredRecords(batch)) {
+            while (messages.next()) {
+                RecordFields fields = messages.fields();
+                fields.nextField();
+                int valueBytes = Math.clamp(fields.nextField(), 0, BatchBytes.MAX_BYTES);
+                each.accept(UsageArchive.decode(ByteBuffer.wrap(fields.readNBytes(valueBytes))));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -17,6 +17,7 @@ import quire.feature.usage.HourlyBills;
 import quire.feature.usage.LedgerHour;
 import quire.feature.usage.Payer;
 import quire.feature.usage.UsageStatement;
+import quire.http.ApiException;
 import quire.http.NodeView;
 import quire.http.Request;
 import quire.http.Response;
@@ -54,6 +55,7 @@ public final class UsageRoutes {
         String tenant = request.has("tenant") ? request.text("tenant") : null;
         // Bills can't be worked out again, so they are given without a controller too.
         boolean stale = !node.broker().sync().join();
+        requireNoRestore();
         SortedMap<String, Usage> bills = new TreeMap<>();
         (tenant == null
                         ? node.accounts().connections()
@@ -110,6 +112,7 @@ public final class UsageRoutes {
 
     private HourlyReport addUp(BillQuery query) {
         Catalog catalog = node.syncedCatalog();
+        requireNoRestore();
         SortedSet<Integer> missing = new TreeSet<>();
         node.broker().cluster().topology().journals().forEach(row -> missing.add(row.id()));
         UsageStatement ledgers = UsageStatement.of(List.copyOf(new NodeSurvey(node, PATIENCE_FOR_LEDGERS)
@@ -130,13 +133,19 @@ public final class UsageRoutes {
                 payer -> query.tenants().test(payer.tenant())
                         ? Optional.of(payer.billName(catalog.tenants()))
                         : Optional.empty());
-        if (bills.needsArchive()) {
-            if (ArchivePartition.of(catalog, query.part()) instanceof ArchivePartition archive) {
-                archive.read(node.broker(), query.from(), bills::addArchived).ifPresent(gaps::add);
-            } else {
-                gaps.add("The topic " + Topic.USAGE + " has been deleted, and with it all hours but the last day's.");
-            }
+        if (ArchivePartition.of(catalog, query.part()) instanceof ArchivePartition archive) {
+            archive.read(node.broker(), query.from(), bills::addArchived).ifPresent(gaps::add);
+        } else if (bills.needsArchive()) {
+            gaps.add("The topic " + Topic.USAGE + " has been deleted, and with it all hours but the last day's.");
         }
         return new HourlyReport(query.from().toString(), bills.bills(), gaps);
+    }
+
+    private void requireNoRestore() {
+        if (node.broker().cluster().restoration().isUnderWay()) {
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "the cluster is being restored, so its bills are only partly there; see `quire status`");
+        }
     }
 }

@@ -39,6 +39,8 @@ class FrontDoorLimitTest {
     private final Address door = new Address("127.0.0.1", node.httpPort());
     private final List<AutoCloseable> open = new CopyOnWriteArrayList<>(List.of(ports));
 
+    private volatile boolean hangsUp;
+
     @AfterEach
     void close() throws Exception {
         for (AutoCloseable each : List.copyOf(open).reversed()) {
@@ -60,6 +62,30 @@ class FrontDoorLimitTest {
         assertThat(isServed("127.0.0.7", 1)).isTrue();
     }
 
+    @Test
+    void anAddressThatKeepsTryingTooFastIsStillLetIn(@TempDir Path dir) throws IOException {
+        startNode();
+        startDoor(dir);
+        hangsUp = true;
+        Await.until(
+                "the address is refused",
+                PATIENCE,
+                () -> IntStream.range(0, LIMIT).noneMatch(_ -> isServedBriefly()));
+
+        Await.until(
+                "the address is served",
+                PATIENCE,
+                () -> IntStream.range(0, LIMIT).anyMatch(_ -> isServedBriefly()));
+    }
+
+    private boolean isServedBriefly() {
+        try (var socket = new Socket(door.host(), door.port() + 1)) {
+            return socket.getInputStream().read() >= 0;
+        } catch (IOException refused) {
+            return false;
+        }
+    }
+
     private void startNode() throws IOException {
         var health = HttpServer.create(new InetSocketAddress(node.host(), node.httpPort()), 100, "/", exchange -> {
             exchange.sendResponseHeaders(200, -1);
@@ -75,6 +101,9 @@ class FrontDoorLimitTest {
                     Socket caller = clients.accept();
                     open.add(caller);
                     caller.getOutputStream().write(1);
+                    if (hangsUp) {
+                        caller.shutdownOutput();
+                    }
                 } catch (IOException _) {
                     // The test is over.
                 }

@@ -40,7 +40,18 @@ public final class ProducerIdApi {
                         ? new TransactionApis(broker).initProducer(context, request)
                         : mayProduce(context.caller())
                                 ? newId(broker, context.caller()).thenApply(ProducerIdApi::grant)
-                                : CompletableFuture.completedFuture(refusal(Errors.CLUSTER_AUTHORIZATION_FAILED)));
+                                : broker.sync()
+                                        .thenCompose(
+                                                isCurrent -> answerAfterSync(broker, context.caller(), isCurrent)));
+    }
+
+    /** Clients take a refusal as final, and this node may not have heard of a grant before. */
+    private static CompletableFuture<InitProducerIdResponseData> answerAfterSync(
+            Broker broker, Caller caller, boolean isCurrent) {
+        return mayProduce(caller)
+                ? newId(broker, caller).thenApply(ProducerIdApi::grant)
+                : CompletableFuture.completedFuture(
+                        refusal(isCurrent ? Errors.CLUSTER_AUTHORIZATION_FAILED : Errors.COORDINATOR_LOAD_IN_PROGRESS));
     }
 
     private static boolean mayProduce(Caller caller) {

@@ -3,16 +3,20 @@ package quire.kafka.api.queue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
+import org.apache.kafka.common.message.ShareAcknowledgeResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ShareRequestMetadata;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.QueueDesk;
+import quire.kafka.Caller;
 import quire.kafka.api.fetch.CursorAllowance;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.Endpoint;
@@ -49,9 +53,37 @@ public final class ShareApis {
                         (loop, caller) -> new FetchEndpoint(loop, locator.namedBy(caller, AclOperation.READ))),
                 ApiSpec.perConnection(ApiKeys.SHARE_ACKNOWLEDGE, names, COST, OnDisconnect.SKIP, (_, caller) -> {
                     PartitionLocator view = locator.namedBy(caller, AclOperation.READ);
-                    return (call, body) -> new ShareAcknowledgeCall(sessions, view, call)
-                            .start(call.parse(new ShareAcknowledgeRequestData(), body));
+                    return (call, body) -> {
+                        var request = call.parse(new ShareAcknowledgeRequestData(), body);
+                        if (isDenied(request.groupId(), view)) {
+                            refuse(request.groupId(), view, call, new ShareAcknowledgeResponseData()::setErrorCode);
+                        } else {
+                            new ShareAcknowledgeCall(sessions, view, call).start(request);
+                        }
+                    };
                 }));
+    }
+
+    private static boolean isDenied(@Nullable String group, PartitionLocator view) {
+        Caller caller = view.caller();
+        return caller.rights() != null
+                && group != null
+                && !group.isEmpty()
+                && !caller.mayOnGroup(AclOperation.READ, caller.namespace().toFull(group));
+    }
+
+    /** Workers take a denial as final, and this node may not have heard of a grant. Unless it is sure, they begin a new session. */
+    private static void refuse(
+            String group, PartitionLocator view, InFlightRequest call, Function<Short, ApiMessage> reply) {
+        var _ = view.sync()
+                .thenAcceptAsync(
+                        isCurrent -> {
+                            Errors error = isCurrent && isDenied(group, view)
+                                    ? Errors.GROUP_AUTHORIZATION_FAILED
+                                    : Errors.SHARE_SESSION_NOT_FOUND;
+                            call.reply(reply.apply(error.code()));
+                        },
+                        call.loop());
     }
 
     /** The sessions that a connection has opened end with it, unless its client has only closed it for being idle. */
@@ -69,6 +101,10 @@ public final class ShareApis {
         @Override
         public void serve(InFlightRequest call, ByteBuffer body) {
             ShareFetchRequestData request = call.parse(new ShareFetchRequestData(), body);
+            if (isDenied(request.groupId(), view)) {
+                refuse(request.groupId(), view, call, new ShareFetchResponseData()::setErrorCode);
+                return;
+            }
             ShareFetchCall fetch;
             try {
                 SentAcknowledgements acknowledgements = SentAcknowledgements.of(request);

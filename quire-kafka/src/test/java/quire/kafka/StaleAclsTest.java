@@ -1,0 +1,65 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quire.model.metadata.Acl;
+import quire.model.metadata.Change;
+import quire.model.metadata.Login;
+import quire.model.metadata.TenantAcls;
+import quire.security.Verifier;
+
+class StaleAclsTest {
+    static Stream<ApiMessage> requests() {
+        return Stream.of(
+                new FindCoordinatorRequestData().setCoordinatorKeys(List.of("acme.billing")),
+                new HeartbeatRequestData().setGroupId("acme.billing"),
+                new ShareFetchRequestData().setGroupId("acme.workers").setMemberId("one"),
+                new InitProducerIdRequestData().setTransactionalId(null));
+    }
+
+    @ParameterizedTest
+    @MethodSource("requests")
+    void aRightThatTheNodeHasYetToHearOfIsNotRefused(ApiMessage request) throws IOException {
+        try (var node = new SecureServer()) {
+            var restricted =
+                    new Login("acme.app", Verifier.of(SecureServer.PASSWORD).encode(), false, true);
+            node.broker.putTenant("acme", List.of(restricted), Map.of());
+            try (RawClient app = node.connectAs("acme.app")) {
+                var sync = new CompletableFuture<Boolean>();
+                node.broker.synced = sync;
+                long asked = node.broker.syncsAsked.get();
+                var reply = CompletableFuture.supplyAsync(
+                        () -> app.call(request, ApiMessage.class), Thread::startVirtualThread);
+                TestServer.await(
+                        "it is answered, or waits for the controller",
+                        () -> reply.isDone() || node.broker.syncsAsked.get() > asked);
+
+                long id = node.broker.cluster().catalog().tenants().idOf("acme").value();
+                List<Acl> grants = Stream.of(ResourceType.TOPIC, ResourceType.GROUP)
+                        .map(type ->
+                                new Acl(type.code(), Acl.ANY, false, Acl.ANY, Acl.ANY, AclOperation.ALL.code(), true))
+                        .toList();
+                node.broker.change(new Change.PutAcls(new TenantAcls("acme", id, grants)));
+                sync.complete(true);
+
+                assertThat(SecureServer.errorsIn(reply.join()))
+                        .noneMatch(error -> error.exception() instanceof AuthorizationException);
+            }
+        }
+    }
+}
