@@ -13,6 +13,7 @@ import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.CreateAclsRequestData.AclCreation;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.internals.PluginMetricsImpl;
 import org.apache.kafka.common.network.ClientInformation;
@@ -32,6 +33,7 @@ import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
 import org.apache.kafka.server.authorizer.Action;
 import org.apache.kafka.server.authorizer.AuthorizationResult;
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.Acl;
 import quire.model.metadata.Login;
 import quire.model.metadata.TenantAcls;
 
@@ -77,7 +79,7 @@ class StandardAuthorizerAgreementTest {
                 1,
                 bindings.stream()
                         .map(CreateAclsRequest::aclCreation)
-                        .map(words::aclOf)
+                        .map(asked -> stored(asked, words))
                         .toList());
         assertThat(row.acls().stream().map(words::bindingOf)).containsExactlyElementsOf(bindings);
         int allowed = 0;
@@ -116,6 +118,16 @@ class StandardAuthorizerAgreementTest {
             }
         }
         return allowed;
+    }
+
+    /** A topic's name with a star is refused, but may be stored from an earlier release. So it is worded as a group's. */
+    private static Acl stored(AclCreation asked, AclBindings words) {
+        byte type = asked.resourceType();
+        if (type != ResourceType.TOPIC.code() || !asked.resourceName().contains("*")) {
+            return words.aclOf(asked);
+        }
+        Acl acl = words.aclOf(asked.setResourceType(ResourceType.GROUP.code()));
+        return new Acl(type, acl.name(), acl.isPrefix(), acl.login(), acl.host(), acl.operation(), acl.allows());
     }
 
     private static AclBinding binding(Random random, boolean hasRanges) {

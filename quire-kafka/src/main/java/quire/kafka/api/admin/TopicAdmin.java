@@ -250,7 +250,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
         var commands = new ControllerCommands(false);
         if (!absent.isEmpty()) {
             commands.add(() -> DELETION_OF_NOTHING, error -> {
-                if (!error.is(Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
+                if (error.isFailure() && !error.is(Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
                     absent.forEach(
                             result -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
                 }
