@@ -7,6 +7,6 @@
 
 **Fix.** The client's wait is for messages to be written. A fetch that has some now waits for memory like any other. So does one that has another request behind it, which a tester of the first fix found still empty.
 
-**Cost.** Such a fetch can take up to 2 s in a crowd, and holds up the requests behind it. If there is still no memory by then, it is answered without messages, with the true end, as any other is.
+**Cost.** Such a fetch can take up to 2 s in a crowd, and holds up the requests behind it. If there was still no memory by then, it was answered without messages, until [a later fix](a-fetch-is-empty-during-a-move.md).
 
-**Test.** `FetchTest.aFetchThatMayNotWaitForMessages…`. `norIsItEmptyIfMemoryStaysScarce` shows what is left, and is expected to fail.
+**Test.** `FetchTest.aFetchThatMayNotWaitForMessages…`.

@@ -16,6 +16,11 @@ public interface LeaderLookup extends ClusterView {
         return null;
     }
 
+    /** The same for any journal that it follows in sync, whether or not consumers may read that here. */
+    default @Nullable ReadableJournal followedInSync(int journal) {
+        return followed(journal);
+    }
+
     /** Whether {@link #cluster} names this node as the journal's leader, but is probably wrong and won't be put right. */
     default boolean hasStoodDown(int journal) {
         return servingState() == ServingState.CONTROLLER_UNREACHABLE

@@ -34,6 +34,11 @@ public interface Message {
 
     Lane lane();
 
+    /** Whether it goes through a third node if the direct way is cut. That suits a call between two journals' leaders. */
+    default boolean mayDetour() {
+        return false;
+    }
+
     /** The lane to send it on, which may depend on its journal's kind. */
     default Lane laneIn(Topology topology) {
         return lane();

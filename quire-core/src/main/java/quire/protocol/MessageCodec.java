@@ -24,7 +24,8 @@ public final class MessageCodec {
                             HistoryKinds.FAMILY,
                             StoredBytesKinds.FAMILY,
                             FrontEndKinds.FAMILY,
-                            FollowerReadKinds.FAMILY),
+                            FollowerReadKinds.FAMILY,
+                            DetourMessage.FAMILY),
                     Features.ALL.stream().flatMap(feature -> feature.messages().stream()))
             .toList();
 

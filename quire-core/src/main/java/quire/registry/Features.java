@@ -18,7 +18,7 @@ import quire.spi.Feature;
 
 /**
  * Every feature. A node starts and calls them in this order. docs/internals/adding-a-feature.md says how to add one.
- * The core's own messages are 0 to 95, and 152 to 159.
+ * The core's own messages are 0 to 95, 152 to 159, and 252 to 255.
  */
 public final class Features {
     public static final List<Feature> ALL = List.of(

@@ -22,6 +22,7 @@ import quire.model.RequestCancellation;
  * @param presence more exact than that, at the cost of a system call
  * @param clientSoftware what the client called itself when it asked for the versions; empty if it didn't
  * @param standsIn whether the client wanted another node, which the front door can't reach
+ * @param connectedNanos when its connection was opened
  */
 public record RequestContext(
         RequestHeader header,
@@ -33,7 +34,8 @@ public record RequestContext(
         BooleanSupplier isConnected,
         RequestCancellation presence,
         String clientSoftware,
-        boolean standsIn) {
+        boolean standsIn,
+        long connectedNanos) {
     /** For a client that hasn't named its software, and has the node that it wanted. */
     public RequestContext(
             RequestHeader header,
@@ -53,7 +55,8 @@ public record RequestContext(
                 isConnected,
                 () -> isConnected.getAsBoolean() ? 0 : RequestCancellation.GONE,
                 "",
-                false);
+                false,
+                0);
     }
 
     public Caller caller() {

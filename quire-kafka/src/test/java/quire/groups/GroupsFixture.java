@@ -137,7 +137,8 @@ final class GroupsFixture implements AutoCloseable {
                 () -> true,
                 presence,
                 clientSoftware,
-                false);
+                false,
+                0);
         return ((ApiSpec.ByHandler) api.serving())
                 .handler()
                 .apply(context, request)

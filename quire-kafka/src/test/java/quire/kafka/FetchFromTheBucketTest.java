@@ -73,4 +73,17 @@ class FetchFromTheBucketTest {
                 .hasFieldOrPropertyWithValue("errorCode", Errors.KAFKA_STORAGE_ERROR.code())
                 .hasFieldOrPropertyWithValue("highWatermark", 1L);
     }
+
+    @Test
+    void aFetchWhosePartitionMovesDuringItsDownloadIsNotToldThatThereIsNothing() {
+        evict(0);
+        consumer.send(fetch(topic, 0).setMaxWaitMs(0));
+        await("the fetch waits for the bucket", () -> download.getNumberOfDependents() > 0);
+
+        node.broker.beginMove(topic, 0, 1);
+        download.complete(true);
+
+        assertThat(Requests.firstError(consumer.receive(FetchResponseData.class)))
+                .isIn(Errors.NOT_LEADER_OR_FOLLOWER, Errors.KAFKA_STORAGE_ERROR);
+    }
 }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.ServingState;
 import quire.model.metadata.Change;
 import quire.model.metadata.Topic;
@@ -85,7 +84,6 @@ class FetchTest {
     }
 
     @Test
-    @ExpectedToFail("A fetch that has waited in vain for memory is answered without messages")
     void aFetchIsNotEmptyThoughMemoryStaysScarce() throws InterruptedException {
         write(producer, ORDERS, 0, batch("paid"));
         node.broker.readsFromDisk = true;

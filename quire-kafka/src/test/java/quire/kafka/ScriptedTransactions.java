@@ -43,7 +43,8 @@ public final class ScriptedTransactions implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch) {
+    public CompletableFuture<Answer> end(
+            ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos) {
         return CompletableFuture.completedFuture(answer);
     }
 

@@ -36,6 +36,8 @@ public final class TransactionalProducer {
         KIP_890
     }
 
+    public static final long CONNECTED_NANOS = 0;
+
     private static final long REQUEST_TIMEOUT = 3 * World.SECOND;
     private static final long PATIENCE = 6 * World.SECOND;
     private static final long BACKOFF = 100 * World.MILLI;
@@ -101,7 +103,7 @@ public final class TransactionalProducer {
         ending.wasAskedToCommit |= commits;
         // Under the older protocol, an echo would end the next transaction, on Kafka too.
         boolean endsEpoch = protocol == Protocol.KIP_890;
-        return askCoordinator(desk -> desk.end(asker, commits, endsEpoch), endsEpoch, row -> {
+        return askCoordinator(desk -> desk.end(asker, commits, endsEpoch, CONNECTED_NANOS), endsEpoch, row -> {
             ending.onEndConfirmed(commits);
             goOnWith(row);
         });

@@ -169,6 +169,11 @@ public final class Engine implements Broker {
 
     @Override
     public @Nullable ReadableJournal followed(int journal) {
+        return node.followed.forConsumers(journal);
+    }
+
+    @Override
+    public @Nullable ReadableJournal followedInSync(int journal) {
         return node.followed.get(journal);
     }
 

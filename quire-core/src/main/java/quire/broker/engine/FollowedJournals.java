@@ -26,7 +26,7 @@ import quire.spi.NodeService;
 import quire.storage.Replica;
 
 /**
- * The hot journals that consumers may read here though another node leads them. There are none unless the node has a rack.
+ * The journals that this node follows in sync. Consumers may read the hot ones here, if the node has a rack.
  * It also answers the followers of the journals that this node leads.
  */
 final class FollowedJournals implements NodeService {
@@ -45,6 +45,16 @@ final class FollowedJournals implements NodeService {
         this.journals = journals;
         this.readsOf = readsOf;
         this.listeners = listeners;
+    }
+
+    /** Any thread may call it. */
+    @Nullable
+    ReadableJournal forConsumers(int journal) {
+        return !node.config().rack().isEmpty()
+                        && get(journal) instanceof ReadableJournal view
+                        && node.cluster().topology().isHot(journal)
+                ? view
+                : null;
     }
 
     /** Any thread may call it. */
@@ -79,9 +89,7 @@ final class FollowedJournals implements NodeService {
     }
 
     private boolean isReadable(@Nullable HostedJournal hosted) {
-        return !node.config().rack().isEmpty()
-                && hosted != null
-                && node.cluster().topology().isHot(hosted.id())
+        return hosted != null
                 && hosted.roles().following() != null
                 && hosted.row().inSync().contains(node.config().self())
                 && !node.cluster().audit().routesInDoubt();
@@ -93,10 +101,8 @@ final class FollowedJournals implements NodeService {
     }
 
     @Override
-    public @Nullable JournalPart createPart(JournalContext journal) {
-        return node.config().rack().isEmpty() || !journal.topology().isHot(journal.id())
-                ? null
-                : new ReadersNews(journal.id());
+    public JournalPart createPart(JournalContext journal) {
+        return new ReadersNews(journal.id());
     }
 
     private final class ReadersNews implements JournalPart {

@@ -15,6 +15,7 @@ import quire.broker.journal.HostedJournals;
 import quire.broker.journal.LedJournals;
 import quire.broker.journal.WriteDispatcher;
 import quire.broker.link.ControllerContact;
+import quire.broker.link.Detours;
 import quire.broker.link.FrontEndCalls;
 import quire.broker.link.MinorityWatch;
 import quire.broker.link.NeighbourProbes;
@@ -103,10 +104,12 @@ final class NodeAssembler {
                 self, cluster, this::arriving, text -> telemetry.timeline().noteMoves(text, host.elapsedNanos()));
         status = new NodeStatusTracker(self, notices, leadershipWait, telemetry, moves, host::elapsedNanos);
 
+        var detours = new Detours(config.self(), host, cluster, services::deliver);
+        services.add(detours);
         // A stalled store can take as little as a full one, and its replicas make way in the same manner.
         var messenger = new NodeMessenger(
                 config.self(),
-                host,
+                detours,
                 contact,
                 () -> store.isStalled() ? Headroom.EXHAUSTED : store.headroom(),
                 telemetry);

@@ -172,6 +172,10 @@ public final class WritePath {
     }
 
     private Sequencer.Losses lossesOf(ProducedBatch write) {
+        if (cluster.acceptedLosses().offsetFloor() != 0
+                && !cluster.acceptedLosses().anyCameAfter(write.topic())) {
+            return new Sequencer.Losses(0, false);
+        }
         return new Sequencer.Losses(
                 Math.max(
                         cluster.topology().journal(journalId).lossEpoch(),

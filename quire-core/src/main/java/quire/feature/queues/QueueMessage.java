@@ -14,6 +14,11 @@ public sealed interface QueueMessage extends Message {
         return Message.Lane.BULK;
     }
 
+    @Override
+    default boolean mayDetour() {
+        return true;
+    }
+
     /** @param ticket see {@link quire.feature.queues.state.QueueEntry} */
     record OrderQueues(int journal, long id, String group, long ticket, List<QueueOrder> orders)
             implements QueueMessage, JournalMessage {}

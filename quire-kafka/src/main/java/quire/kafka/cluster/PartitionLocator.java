@@ -403,10 +403,12 @@ public final class PartitionLocator {
                 return CompletableFuture.completedFuture(found);
             }
             for (int i = 0; i < found.size(); i++) {
-                Question question = questions.get(i);
-                if (found.get(i).equals(NOT_LEADER)
-                        && locate(question.partition(), question.leaderEpoch(), true) instanceof Location.Here here) {
-                    found.set(i, here);
+                PartitionRef partition = questions.get(i).partition();
+                if (found.get(i).equals(NOT_LEADER) && topicWith(partition) instanceof Topic topic) {
+                    Route route = catalog().routeOf(topic, partition.index());
+                    if (broker.followedInSync(route.journal()) instanceof ReadableJournal followed) {
+                        found.set(i, new Location.Here(topic, partition.index(), route, followed));
+                    }
                 }
             }
             return confirm(found, executor);
@@ -476,7 +478,7 @@ public final class PartitionLocator {
     public boolean isStillHere(Location.Here here) {
         int journal = here.route().journal();
         return !catalog().isDeleted(here.topic().number())
-                && here.journal().equals(here.isLed() ? broker.led(journal) : broker.followed(journal))
+                && here.journal().equals(here.isLed() ? broker.led(journal) : broker.followedInSync(journal))
                 && here.journal().serves(here.route())
                 && catalog().routes().latest(here.route()).equals(here.route());
     }

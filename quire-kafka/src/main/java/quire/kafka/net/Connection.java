@@ -87,7 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean wasServed;
 
     private final SocketChannel channel;
-    private final long openedNanos = System.nanoTime();
+    final long openedNanos = System.nanoTime();
 
     private final RequestBuffer inbox;
     private final RequestReader intake;

@@ -134,7 +134,8 @@ public final class InFlightRequest {
                 connection::isConnected,
                 presence,
                 connection.software,
-                connection.standsIn);
+                connection.standsIn,
+                connection.openedNanos);
     }
 
     /** Whether its client has asked for the versions on this connection, in another version than this. */

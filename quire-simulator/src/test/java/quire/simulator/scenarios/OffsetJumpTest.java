@@ -338,4 +338,16 @@ class OffsetJumpTest extends LossStory {
                 .isZero();
         assertThat(orders.consumeAll()).hasSize(10);
     }
+
+    @Test
+    void aLossExcusesNoGapInTheSequenceOfATopicThatWasMadeSince() {
+        keepOneMessageAndLoseTwo();
+        SimulatedPartition later = cluster.createPartition("acme.later");
+        later.moveTo(a);
+
+        assertThat(later.produceTwice(Attempt.Content.idempotent(
+                                "second", later.topic().firstNewProducerId(), 1))
+                        .awaitOutcome())
+                .isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
+    }
 }

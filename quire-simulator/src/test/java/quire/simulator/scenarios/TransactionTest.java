@@ -24,6 +24,7 @@ import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantCommand;
+import quire.protocol.DetourMessage;
 import quire.simulator.Attempt;
 import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
@@ -181,15 +182,31 @@ class TransactionTest {
     void aCommitIsShownThoughItsCoordinatorCannotReachThePartition() {
         TransactionalProducer till = startApartFrom(orders);
         succeed(till.write(orders, "ordered"));
-        Set<Integer> apart = Set.of(till.coordinator().id(), orders.leader().id());
-        cluster.network()
-                .hold(sent -> sent.message() instanceof TransactionMessage
-                        && apart.containsAll(List.of(sent.from(), sent.to())));
+        keepApart(till.coordinator(), orders.leader());
 
         succeed(till.end(true));
         cluster.runFor(ofSeconds(3));
 
         assertThat(orders.consumeCommitted()).containsExactly("ordered");
+    }
+
+    @Test
+    void aTransactionBeginsThoughThePartitionCannotReachItsCoordinator() {
+        TransactionalProducer till = startApartFrom(orders);
+        keepApart(till.coordinator(), orders.leader());
+
+        succeed(till.write(orders, "ordered"));
+        endAndAwaitMarkers(till, true);
+
+        assertThat(orders.consumeCommitted()).containsExactly("ordered");
+    }
+
+    /** Replication goes on, so that no leadership moves. */
+    private void keepApart(SimulatedNode one, SimulatedNode other) {
+        cluster.network()
+                .hold(sent -> (sent.message() instanceof TransactionMessage || sent.message() instanceof DetourMessage)
+                        && sent.from() != sent.to()
+                        && Set.of(one.id(), other.id()).containsAll(List.of(sent.from(), sent.to())));
     }
 
     private TransactionalProducer startApartFrom(SimulatedPartition partition) {
@@ -363,9 +380,20 @@ class TransactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the older protocol's transactions share an epoch", withExceptions = AssertionError.class)
     void aLateCopyOfAnOlderClientsCommitLeavesItsNextTransactionOpen() {
         deliverACommitAgainDuringTheNextTransaction(Protocol.OLDER);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the older protocol's transactions share an epoch", withExceptions = AssertionError.class)
+    void aLateWriteOfAnOlderClientsAbortedTransactionDoesNotJoinItsNext() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        succeed(till.add(orders));
+        Attempt.Content givenUp = till.batch("cancelled", 0);
+        succeed(till.end(false));
+        succeed(till.add(orders));
+
+        assertThat(orders.produce(givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
     }
 
     private void deliverACommitAgainDuringTheNextTransaction(Protocol protocol) {
@@ -377,7 +405,8 @@ class TransactionTest {
         succeed(till.write(orders, "half of the second"));
 
         TransactionDesk desk = till.coordinator().broker().service(TransactionDesk.class);
-        assertThat(cluster.await(desk.end(sender, true, protocol == Protocol.KIP_890))
+        assertThat(cluster.await(desk.end(
+                                sender, true, protocol == Protocol.KIP_890, TransactionalProducer.CONNECTED_NANOS - 1))
                         .ruling())
                 .isNotEqualTo(Ruling.GRANTED);
 

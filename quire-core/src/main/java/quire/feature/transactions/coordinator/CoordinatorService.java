@@ -17,12 +17,12 @@ import quire.feature.transactions.coordinator.TransactionRules.Enlistment;
 import quire.feature.transactions.protocol.Coordinators;
 import quire.feature.transactions.protocol.Decision;
 import quire.feature.transactions.protocol.ProducerSession;
+import quire.feature.transactions.protocol.Ruling;
 import quire.feature.transactions.protocol.TransactionMessage.AskDecision;
 import quire.feature.transactions.protocol.TransactionMessage.DecisionTold;
 import quire.feature.transactions.protocol.TransactionMessage.EndOffsets;
 import quire.feature.transactions.protocol.TransactionMessage.Enlist;
 import quire.feature.transactions.protocol.TransactionMessage.Enlisted;
-import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
 import quire.feature.transactions.protocol.TransactionMessage.TransactionEnded;
 import quire.model.Message;
 import quire.model.PeerReply;
@@ -41,6 +41,7 @@ public final class CoordinatorService implements TransactionDesk {
     private static final PeerCalls.Patience PATIENCE = PeerCalls.Patience.repeating(3000, 300);
 
     private final NodeContext node;
+    private final EndingConnections connections = new EndingConnections();
 
     /** The ends that the host is working on. Repeats are dropped meanwhile, so that they can't pile up. */
     private final Set<EndOffsets> ending = new HashSet<>();
@@ -62,7 +63,6 @@ public final class CoordinatorService implements TransactionDesk {
     @Override
     public void subscribe(Inbox inbox) {
         inbox.on(EndOffsets.class, this::endOffsets);
-        inbox.on(RelayEnd.class, (from, request) -> DecisionSender.relay(node, from, request));
     }
 
     @Override
@@ -110,8 +110,16 @@ public final class CoordinatorService implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch) {
-        return serve(producer.transactionalId(), (rules, row) -> rules.end(row, producer, commits, endsEpoch));
+    public CompletableFuture<Answer> end(
+            ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos) {
+        return serve(producer.transactionalId(), (rules, row) -> {
+            boolean mayBeLate = !endsEpoch
+                    && row != null
+                    && row.grant().isHeldBy(producer)
+                    && !connections.note(producer.producerId(), connectedNanos)
+                    && row.isOpen();
+            return mayBeLate ? new NextStep.Rule(Ruling.OVERTAKEN) : rules.end(row, producer, commits, endsEpoch);
+        });
     }
 
     @Override

@@ -12,19 +12,17 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import quire.feature.transactions.protocol.Decision;
-import quire.feature.transactions.protocol.TransactionMessage.RelayEnd;
+import quire.feature.transactions.protocol.TransactionMessage.EndOffsets;
+import quire.feature.transactions.protocol.TransactionMessage.EndTransaction;
 import quire.feature.transactions.protocol.TransactionMessage.TransactionEnded;
 import quire.feature.transactions.state.Ending;
 import quire.feature.transactions.state.TransactionRow;
 import quire.feature.transactions.state.TransactionTable;
+import quire.model.Message;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.JournalRow;
-import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
-import quire.model.metadata.Topology;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
@@ -34,7 +32,6 @@ import quire.spi.PeerCalls;
  */
 final class DecisionSender {
     private static final PeerCalls.Patience PATIENCE = PeerCalls.Patience.repeating(1000, 200);
-    private static final PeerCalls.Patience RELAY_PATIENCE = PeerCalls.Patience.once(1000);
     private static final int PARTITIONS_PER_MESSAGE = 512;
 
     private static final class Delivery {
@@ -44,9 +41,6 @@ final class DecisionSender {
         final Set<Long> unconfirmed;
         final Set<Long> asked = new HashSet<>();
         final List<CompletableFuture<Boolean>> waiting = new ArrayList<>(0);
-
-        /** By journal, how often its leader hasn't answered. */
-        final Map<Integer, Integer> silences = new TreeMap<>();
 
         /** The id's next decision, if it came while this one was on its way. */
         Decision after = Decision.NONE;
@@ -130,7 +124,11 @@ final class DecisionSender {
             if (catalog.topicOfPartition(partitionId) instanceof Topic topic
                     && catalog.routeOf(partitionId) instanceof Route route) {
                 if (topic.name().equals(Topic.GROUPS)) {
-                    ask(delivery, route.journal(), List.of(partitionId), true);
+                    ask(
+                            delivery,
+                            route.journal(),
+                            List.of(partitionId),
+                            id -> new EndOffsets(id, delivery.transactionalId, delivery.decision, partitionId));
                 } else {
                     byJournal
                             .computeIfAbsent(route.journal(), _ -> new ArrayList<>())
@@ -142,30 +140,16 @@ final class DecisionSender {
         }
         byJournal.forEach((journal, all) -> all.stream()
                 .gather(Gatherers.windowFixed(Math.min(all.size(), PARTITIONS_PER_MESSAGE)))
-                .forEach(some -> ask(delivery, journal, some, false)));
+                .forEach(some ->
+                        ask(delivery, journal, some, id -> new EndTransaction(journal, id, delivery.decision, some))));
         confirm(delivery, deleted);
     }
 
-    private void ask(Delivery delivery, int journal, List<Long> partitionIds, boolean isShard) {
-        LongFunction<RelayEnd> end =
-                id -> new RelayEnd(id, journal, delivery.transactionalId, delivery.decision, partitionIds, isShard);
-        if (delivery.silences.get(journal) instanceof Integer silences
-                && node.cluster().versions().allows(2)) {
-            var _ = node.calls()
-                    .ask(() -> relayTo(journal, silences - 1), end::apply, TransactionEnded.class, RELAY_PATIENCE)
-                    .thenAccept(reply -> reply.ifPresent(ended -> confirm(delivery, ended.partitionIds())));
-        }
+    private void ask(Delivery delivery, int journal, List<Long> partitionIds, LongFunction<Message> request) {
         delivery.asked.addAll(partitionIds);
         var _ = node.calls()
-                .ask(
-                        () -> node.cluster().topology().leaderOf(journal),
-                        id -> end.apply(id).direct(id),
-                        TransactionEnded.class,
-                        PATIENCE)
+                .ask(() -> node.cluster().topology().leaderOf(journal), request, TransactionEnded.class, PATIENCE)
                 .thenAccept(reply -> {
-                    if (reply.isEmpty()) {
-                        delivery.silences.merge(journal, 1, Integer::sum);
-                    }
                     partitionIds.forEach(delivery.asked::remove);
                     reply.ifPresent(ended -> confirm(delivery, ended.partitionIds()));
                     // Left to the tick, it would be late for its own successor, and so would each one from then on.
@@ -173,29 +157,6 @@ final class DecisionSender {
                         send(next);
                     }
                 });
-    }
-
-    /** Each other node in turn, beginning with the journal's followers, which its leader is likeliest to reach. */
-    private int relayTo(int journal, int turn) {
-        Topology topology = node.cluster().topology();
-        JournalRow row = topology.journal(journal);
-        List<Integer> others = Stream.concat(row.replicas().stream(), topology.nodes().keySet().stream())
-                .filter(id -> id != row.leader() && id != node.config().self().node())
-                .distinct()
-                .toList();
-        return others.isEmpty() || !row.hasLeader() ? JournalRow.NOBODY : others.get(turn % others.size());
-    }
-
-    /** The third node's part. */
-    static void relay(NodeContext node, Member from, RelayEnd request) {
-        var _ = node.calls()
-                .ask(
-                        () -> node.cluster().topology().leaderOf(request.journal()),
-                        request::direct,
-                        TransactionEnded.class,
-                        RELAY_PATIENCE)
-                .thenAccept(reply -> reply.ifPresent(ended ->
-                        node.network().send(from.node(), new TransactionEnded(request.id(), ended.partitionIds()))));
     }
 
     private static void confirm(Delivery delivery, List<Long> partitionIds) {

@@ -45,8 +45,11 @@ public interface TransactionDesk extends NodeService {
     /** For the older protocol, in which a producer names its partitions before it writes to them. */
     CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds);
 
-    /** @param endsEpoch true under KIP-890, where the producer goes on with the id and epoch of the answer's grant */
-    CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch);
+    /**
+     * @param endsEpoch true under KIP-890, where the producer goes on with the id and epoch of the answer's grant
+     * @param connectedNanos when the request's connection was opened
+     */
+    CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos);
 
     CompletableFuture<Answer> describe(String transactionalId);
 

@@ -194,7 +194,7 @@ public final class TransactionGate {
                 answer.serial() > question.fencedSerial
                         ? begin(answer, question.applicant, route)
                         : Outcome.UNAVAILABLE;
-            case NOT_COORDINATOR, BUSY -> Outcome.UNAVAILABLE;
+            case NOT_COORDINATOR, BUSY, OVERTAKEN -> Outcome.UNAVAILABLE;
             case UNKNOWN_PRODUCER -> Outcome.UNKNOWN_TRANSACTIONAL_ID;
             case FENCED, EPOCH_ENDED -> Outcome.STALE_PRODUCER_EPOCH;
             case INVALID_STATE -> Outcome.INVALID_TRANSACTION_STATE;

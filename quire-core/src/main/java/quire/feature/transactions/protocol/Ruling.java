@@ -18,7 +18,10 @@ public enum Ruling implements Coded {
     /** No transaction is open, or the partition wasn't added to it. {@code INVALID_TXN_STATE}. */
     INVALID_STATE(6),
     /** The tenant has too many ids, or the transaction too many partitions. Nothing was done. {@code POLICY_VIOLATION}. */
-    OVER_QUOTA(7);
+    OVER_QUOTA(7),
+
+    /** Only for EndTxn, and never sent between nodes: it may be a late copy. Nothing was done, and a live client must reconnect. */
+    OVERTAKEN(8);
 
     private final int code;
 

@@ -6,7 +6,6 @@ import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
-import quire.model.codec.Since;
 import quire.spi.MessageFamily;
 
 /**
@@ -26,6 +25,11 @@ public sealed interface TransactionMessage extends Message {
     @Override
     default Message.Lane lane() {
         return Message.Lane.DATA;
+    }
+
+    @Override
+    default boolean mayDetour() {
+        return true;
     }
 
     /**
@@ -78,21 +82,6 @@ public sealed interface TransactionMessage extends Message {
     /** Like {@link EndTransaction}, for one of the groups' shards. It too is answered by {@link TransactionEnded}. */
     record EndOffsets(long id, String transactionalId, Decision decision, long partitionId)
             implements TransactionMessage {}
-
-    /**
-     * To a third node, from a coordinator that the journal's leader doesn't answer. That node sends the leader {@link EndOffsets} for a
-     * shard, or else {@link EndTransaction}, and passes the answer back.
-     */
-    @Since(2)
-    record RelayEnd(
-            long id, int journal, String transactionalId, Decision decision, List<Long> partitionIds, boolean isShard)
-            implements TransactionMessage {
-        public TransactionMessage direct(long callId) {
-            return isShard
-                    ? new EndOffsets(callId, transactionalId, decision, partitionIds.getFirst())
-                    : new EndTransaction(journal, callId, decision, partitionIds);
-        }
-    }
 
     MessageFamily<TransactionMessage> FAMILY = new MessageFamily<>(TransactionMessage.class, 240, 251)
             .add(
@@ -157,23 +146,7 @@ public sealed interface TransactionMessage extends Message {
                             .string(m.transactionalId())
                             .struct(m.decision(), Decision::write)
                             .int64(m.partitionId()),
-                    in -> new EndOffsets(in.int64(), in.string(), in.struct(Decision::read), in.int64()))
-            .add(
-                    247,
-                    RelayEnd.class,
-                    (m, out) -> out.int64(m.id())
-                            .int32(m.journal())
-                            .string(m.transactionalId())
-                            .struct(m.decision(), Decision::write)
-                            .list(m.partitionIds(), TransactionMessage::writeId)
-                            .bool(m.isShard()),
-                    in -> new RelayEnd(
-                            in.int64(),
-                            in.int32(),
-                            in.string(),
-                            in.struct(Decision::read),
-                            in.list(ByteReader::int64),
-                            in.bool()));
+                    in -> new EndOffsets(in.int64(), in.string(), in.struct(Decision::read), in.int64()));
 
     private static void writeId(long partitionId, ByteWriter out) {
         out.int64(partitionId);

@@ -7,6 +7,7 @@ import quire.broker.EpochEnd;
 import quire.kafka.batch.StoredBatch;
 import quire.kafka.cluster.Location;
 import quire.kafka.net.PooledRecords;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.model.metadata.JournalRow;
 
 /** What one reply will say of one partition. */
@@ -55,6 +56,15 @@ final class FetchPartitionResult {
 
     boolean isRefused() {
         return error != Errors.NONE || divergence != null || referredTo != JournalRow.NOBODY;
+    }
+
+    /** Whether there are messages at its cursor, and neither an error nor its tenant's throttling explains their absence. */
+    boolean isOwedRecords() {
+        return !isRefused()
+                && !isAtEnd
+                && source != null
+                && cursor.offset >= source.startOffset()
+                && quotaRoomBytes != ConnectionAllowance.OVERDRAWN;
     }
 
     int sizeBytes() {

@@ -358,6 +358,7 @@ final class FetchResponseBuilder {
     FetchResponseData finish(InFlightRequest exchange, int sessionId) {
         refuseWhereAbortsAreUnknown();
         putOffEarlyCursors();
+        refuseWhatWouldSeemEmpty();
         if (session.replicas != null) {
             referBackToLeaders();
         }
@@ -393,6 +394,19 @@ final class FetchResponseBuilder {
                 } else if (full) {
                     fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
                 }
+            }
+        }
+    }
+
+    /** Whatever has kept a partition's messages out, a reply without any records would say that it has none. Clients retry. */
+    private void refuseWhatWouldSeemEmpty() {
+        if (portions.stream().anyMatch(portion -> portion.records != null)) {
+            return;
+        }
+        for (FetchPartitionResult portion : portions) {
+            if (portion.isOwedRecords()) {
+                boolean isMoving = portion.cursor.earlyUntilNanos != 0;
+                fail(portion, isMoving ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.KAFKA_STORAGE_ERROR);
             }
         }
     }

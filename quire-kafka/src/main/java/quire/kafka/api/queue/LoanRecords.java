@@ -66,7 +66,10 @@ final class LoanRecords {
 
     /** Cuts off the batches of open transactions, which may have been lent before the group's isolation level was changed. */
     void cutToVisible(ByteBuf batches) {
-        if (loan.readsCommitted()) {
+        if (sizeBytes() > 0 && batches.getLong(0) < readOffset) {
+            // After a cleaning, a batch may overlap those that the reply has. It waits for the next.
+            StoredBatch.cutAt(batches, 0);
+        } else if (loan.readsCommitted()) {
             StoredBatch.cutAt(batches, here.stableOffset());
         }
     }

@@ -103,7 +103,11 @@ public record TransactionApis(Broker broker) {
     private CompletableFuture<EndTxnResponseData> end(RequestContext context, EndTxnRequestData request) {
         context.requireClient();
         var producer = new ProducerSession(request.transactionalId(), request.producerId(), request.producerEpoch());
-        return desk().end(producer, request.committed(), context.version() >= FIRST_END_WITH_NEW_EPOCH)
+        return desk().end(
+                        producer,
+                        request.committed(),
+                        context.version() >= FIRST_END_WITH_NEW_EPOCH,
+                        context.connectedNanos())
                 .thenApply(answer -> new EndTxnResponseData()
                         .setErrorCode(
                                 TransactionErrors.of(answer.ruling(), context).code())

@@ -4,6 +4,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import quire.feature.transactions.protocol.Ruling;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.StaleMetadataException;
 
 /** Puts a coordinator's rulings in the terms that each request's clients understand. */
 public final class TransactionErrors {
@@ -21,6 +22,8 @@ public final class TransactionErrors {
         return switch (ruling) {
             case GRANTED -> Errors.NONE;
             case NOT_COORDINATOR -> Errors.NOT_COORDINATOR;
+            case OVERTAKEN ->
+                throw new StaleMetadataException("its producer has ended a transaction on a newer connection");
             case BUSY -> Errors.CONCURRENT_TRANSACTIONS;
             case UNKNOWN_PRODUCER -> Errors.INVALID_PRODUCER_ID_MAPPING;
             case FENCED, EPOCH_ENDED ->
@@ -33,7 +36,7 @@ public final class TransactionErrors {
     /** For TxnOffsetCommit, which has reached the group's coordinator whether or not that can reach the transaction's. */
     public static Errors ofOffsetCommit(Ruling ruling, RequestContext context) {
         return switch (ruling) {
-            case NOT_COORDINATOR, BUSY -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            case NOT_COORDINATOR, BUSY, OVERTAKEN -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
             case FENCED, EPOCH_ENDED -> Errors.INVALID_PRODUCER_EPOCH;
             case INVALID_STATE ->
                 context.version() >= FIRST_COMMIT_WITH_ABORTABLE
