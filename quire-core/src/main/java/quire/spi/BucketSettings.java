@@ -14,4 +14,7 @@ public record BucketSettings(
     public BucketSettings(long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes) {
         this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, 0);
     }
+
+/** A topic that keeps its messages no longer has none to evict, and none older than a restore may lose. */
+public long longestUntieredMillis() { return backupMillis > 0 ? Math.min(localMillis, 2 * uploadMillis) : localMillis; }
 }

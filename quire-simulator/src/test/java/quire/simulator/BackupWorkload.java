@@ -54,7 +54,7 @@ final class BackupWorkload implements Workload {
         this.world = cluster.world;
         this.random = world.stream("backups");
         if (cluster.blueprint.bucket instanceof BucketSettings settings) {
-            cluster.consensus.afterEachCommit(() -> noteUnsaved(settings.localMillis()));
+            cluster.consensus.afterEachCommit(() -> noteUnsaved(Math.min(settings.localMillis(), 2 * settings.uploadMillis())));
         }
     }
 
@@ -121,11 +121,11 @@ final class BackupWorkload implements Workload {
                 .toList();
     }
 
-    private void noteUnsaved(long localMillis) {
+    private void noteUnsaved(long briefMillis) {
         Catalog catalog = cluster.consensus.committed().catalog();
         for (Topic topic : catalog.topics()) {
             long keptMillis = catalog.tenants().retentionMillis(topic);
-            if (!topic.cleanup().compacts() && keptMillis >= 0 && keptMillis <= localMillis) {
+            if (!topic.cleanup().compacts() && keptMillis >= 0 && keptMillis <= briefMillis) {
                 unsaved.add(topic.number());
             }
         }

@@ -75,7 +75,7 @@ public final class RestoreCommand implements Runnable {
         }
         output.print(report, () -> """
                 Restored %d tenants, and %d topics with %d partitions and %s of messages.
-                Every message that was acknowledged before %s is there, but for topics that keep theirs no longer than bucket.local.seconds.%s
+                Every message that was acknowledged before %s is there, but for topics that keep theirs no longer than twice bucket.upload.seconds (in backups of 0.2.0, bucket.local.seconds).%s
                 Each partition's offsets jump at its next write. Keep the prefix '%s': the messages stay there.
                 Nothing is erased there until you run `quire tier take-over`.""".formatted(
                         report.tenants(),

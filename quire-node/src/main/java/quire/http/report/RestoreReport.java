@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * How far a restore has got.
  *
  * @param failure empty unless it has stopped short
- * @param completeBefore every message that was acknowledged before this time, and is kept for longer than the local time, is there,
+ * @param completeBefore every message that was acknowledged before this time, and is kept for longer than two periods of uploads, is there,
  *     but for what is {@code missing}. Null until the backups have been checked.
  * @param missing a line about each topic or journal that may lack such messages. Unless that is accepted, the restore fails and changes nothing.
  */

@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import java.util.concurrent.CompletionException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +110,32 @@ class EvictionTest extends TieringStory {
     }
 
     @Test
+void nothingIsEvictedUntilEveryReplicaHasTheBucket() {
+c.isGivenTheBucket = false;
+c.restart();
+bucket.objects().keySet().removeIf(key -> key.contains("/node-" + c.id() + "-"));
+orders.fill(100);
+cluster.runFor(ofSeconds(30));
+assertThat(tiers().tieredOffset(orders.id())).isEqualTo(100);
+assertThat(state().localStart(orders.id())).isZero();
+
+c.isGivenTheBucket = true;
+c.restart();
+
+awaitEvicted();
+}
+
+@Test
+@ExpectedToFail(value = "No entry or checkpoint records the epoch of the last evicted message", withExceptions = CompletionException.class)
+void aGroupFindsWhereItsLastEpochEndedWithoutTheBucketEvenAfterAnotherRestart() {
+aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(true);
+int firstEpoch = requireNonNull(state().partition(orders.id())).startEpoch();
+restartAll();
+
+assertThat(cluster.await(orders.epochEndVia(orders.leader(), firstEpoch)).offset()).isEqualTo(20);
+}
+
+@Test
     void aBucketThatIsEmptiedLosesNothingThatIsStillLocal() {
         List<String> texts = orders.fill(100);
         cluster.runFor(ofSeconds(4));

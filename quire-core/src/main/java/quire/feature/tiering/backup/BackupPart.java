@@ -29,6 +29,7 @@ public final class BackupPart implements JournalPart {
     private @Nullable JournalBackups ofJournal;
     private @Nullable CatalogBackups ofCatalog;
     private boolean isLoading;
+private long ledSinceMillis;
 
     BackupPart(NodeContext node, JournalContext journal, AtomicLong sequence) {
         this.node = node;
@@ -56,7 +57,7 @@ public final class BackupPart implements JournalPart {
         }
         if (log != null && log.isOpen()) {
             if (ofJournal == null) {
-                ofJournal = new JournalBackups(node, journal, sequence, removals);
+                ofJournal = new JournalBackups(node, journal, sequence, removals, ledSinceMillis);
             }
             ofJournal.tick(log);
         }
@@ -84,6 +85,9 @@ public final class BackupPart implements JournalPart {
     }
 
     @Override
+public void onLeadershipStarted(ControlLog log) { ledSinceMillis = journal.nowMillis(); }
+
+@Override
     public void onLeadershipEnded() {
         ofJournal = null;
     }

@@ -38,6 +38,7 @@ final class RestorePlanner {
     private final OperatorErrand errand;
     private final Bucket place;
     private final long clusterId;
+private final long beganMillis;
     private final OptionalLong asOfMillis;
     private final BackupFolder catalogFolder;
 
@@ -54,6 +55,9 @@ final class RestorePlanner {
     private final List<String> unsaved = new ArrayList<>();
     private long completeMillis;
 
+/** How far even the least advanced of the backups' clocks is ahead of this node's. */
+private long commonAheadMillis = Long.MAX_VALUE;
+
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
     static RestorePlan plan(
             BucketService bucket, OperatorErrand errand, Bucket place, long clusterId, OptionalLong asOfMillis) {
@@ -66,6 +70,7 @@ final class RestorePlanner {
         this.errand = errand;
         this.place = place;
         this.clusterId = clusterId;
+this.beganMillis = bucket.latestWallMillis();
         this.asOfMillis = asOfMillis;
         this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
         List<BackupName> listed = errand.await(catalogFolder.list());
@@ -86,7 +91,7 @@ final class RestorePlanner {
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
         errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
-        List<String> removed = removals.result(completeMillis).entrySet().stream()
+        List<String> removed = removals.result(statedMillis()).entrySet().stream()
                 .map(each -> "%s: %s after that time, or just before it"
                         .formatted(topics.nameOf(each.getKey()), each.getValue().text))
                 .toList();
@@ -126,7 +131,7 @@ final class RestorePlanner {
     /** Up to the one that was the newest at that time. */
     private List<BackupName> sinceStatedTime(List<BackupName> names) {
         long later = names.stream()
-                .takeWhile(name -> name.wallMillis() > completeMillis)
+                .takeWhile(name -> name.wallMillis() > statedMillis())
                 .count();
         return names.stream().limit(later + 1).toList();
     }
@@ -150,8 +155,13 @@ final class RestorePlanner {
 
     /** A backup that seems to be from the future had a clock that was at least so far ahead. */
     private long corrected(long millis, BackupName name, long doubtMillis) {
-        return millis - Math.max(0, name.wallMillis() - doubtMillis - bucket.latestWallMillis());
-    }
+        long aheadMillis = Math.max(0, name.wallMillis() - doubtMillis - beganMillis);
+commonAheadMillis = Math.min(commonAheadMillis, aheadMillis);
+return millis - aheadMillis;
+}
+
+/** By the backups' own clocks, to compare with their other times. */
+private long statedMillis() { return completeMillis + commonAheadMillis; }
 
     /** A journal that is younger than the catalog's backup may have the only copy of a compacted partition. It comes back as a quiet one. */
     private List<JournalKind> journals() {
@@ -239,7 +249,7 @@ final class RestorePlanner {
         for (BackupName name : names) {
             done = done.thenCompose(_ -> folderOf(journal).readAny(List.of(name), Manifest::read))
                     .thenCompose(read -> read.map(earlier ->
-                                    removals.compare(earlier, names.getLast(), names.getFirst(), completeMillis))
+                                    removals.compare(earlier, names.getLast(), names.getFirst(), statedMillis()))
                             .orElse(completedFuture(null)));
         }
         return done;

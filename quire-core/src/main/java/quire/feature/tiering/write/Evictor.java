@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.model.metadata.Versions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -112,7 +113,7 @@ final class Evictor {
                 : term.times.evictionMillis();
         if (evictableBytes() > 0
                 && oldestLocalMillis <= now - keptMillis
-                && job.isReady()
+                && job.isReady() && canEveryReplicaReadTheBucket()
                 && (isCutShort
                         || (awaitsMending && damage.toUploadAgain().isEmpty())
                         || now - lastRoundMillis >= pauseMillis)) {
@@ -122,7 +123,13 @@ final class Evictor {
         }
     }
 
-    private long keptMillis(long now) {
+    /** Any of them may have to lead. A node of 0.2.0 leaves no mark to show it. */
+private boolean canEveryReplicaReadTheBucket() {
+Versions versions = term.service.node.cluster().versions();
+return term.bucket.mayWrite() && term.journal.row().replicas().stream().allMatch(node -> versions.newestOf(node) == Versions.FIRST || term.bucket.isSharedBy(node));
+}
+
+private long keptMillis(long now) {
         if (isSpaceShort() && term.log.headroom() <= Headroom.FULL) {
             return 0;
         }

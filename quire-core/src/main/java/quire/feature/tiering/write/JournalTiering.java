@@ -33,7 +33,7 @@ final class JournalTiering implements JournalPart {
                 journal.replica(),
                 new RetentionClasses(
                         service.node.cluster().catalog(),
-                        service.bucket.settings().localMillis()));
+                        service.bucket.settings()));
     }
 
     long untieredSinceMillis(long pieceId) {

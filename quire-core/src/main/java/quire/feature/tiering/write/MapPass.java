@@ -66,7 +66,7 @@ final class MapPass {
     }
 
     CompletableFuture<Result> run() {
-        var classes = new RetentionClasses(term.service.node.cluster().catalog(), term.times.localMillis());
+        var classes = new RetentionClasses(term.service.node.cluster().catalog(), term.bucket.settings());
         return new MapScan(term, edit.map.runs(), edit.map.recent())
                 .forEach(extent -> count(extent, classes))
                 .thenCompose(_ -> isThorough ? compareWithListing() : completedFuture(null))

@@ -1,12 +1,13 @@
 package quire.feature.tiering.write;
 
+import quire.spi.BucketSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
 /** Says which pieces are tiered, and sorts them by how long they are kept, so that most objects die whole. Any thread may ask. */
-record RetentionClasses(Catalog catalog, long localMillis) {
+record RetentionClasses(Catalog catalog, BucketSettings settings) {
     static final int COUNT = 4;
 
     /** It stays on the disks. */
@@ -26,7 +27,7 @@ record RetentionClasses(Catalog catalog, long localMillis) {
             return Topic.numberOf(pieceId) < catalog.nextTopicNumber() ? UNTIERED : UNKNOWN;
         }
         long keptMillis = keptMillis(pieceId);
-        return topic.name().equals(Topic.GROUPS) || topic.cleanup().compacts() || keptMillis <= localMillis
+        return topic.name().equals(Topic.GROUPS) || topic.cleanup().compacts() || keptMillis <= settings.longestUntieredMillis()
                 ? UNTIERED
                 : ofRetention(keptMillis);
     }

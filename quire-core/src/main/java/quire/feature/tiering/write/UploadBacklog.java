@@ -116,9 +116,9 @@ final class UploadBacklog {
             case Payload.Batch(long id, BatchBytes bytes)
             when !PieceIds.isAnnex(id) -> onBatch(id, bytes.length(), entry.timeMillis());
             case TierEntry.Tiered tiered -> tiered.extents().forEach(this::onTiered);
-            case Payload.Trims(var trims) -> trims.forEach(trim -> recount(trim.partitionId(), trim.oldestMillis()));
+            case Payload.Trims(var trims) -> trims.forEach(this::onTrimmed);
             case Payload.TrimSealed(var trims) ->
-                trims.forEach(trim -> recount(trim.partitionId(), trim.oldestMillis()));
+                trims.forEach(this::onTrimmed);
             case Payload.DeletePartitions(var ids) -> ids.forEach(id -> recount(id, 0));
             case TierEntry.MapRebuilt _ -> rebuild();
             default -> {}
@@ -135,7 +135,13 @@ final class UploadBacklog {
         }
     }
 
-    private void onTiered(Extent extent) {
+    private void onTrimmed(Payload.Trim trim) {
+if (rows.get(trim.partitionId()) instanceof Row row) {
+if (replica.state().partition(row.pieceId) instanceof Partition piece) { row.untieredMillis = Math.max(row.untieredMillis, piece.oldestMillis()); }
+recount(row, trim.oldestMillis());
+} }
+
+private void onTiered(Extent extent) {
         if (rows.get(extent.piece().pieceId()) instanceof Row row) {
             if (replica.state().machine(Tiers.TYPE).tieredOffset(row.pieceId)
                     == extent.span().endOffset()) {
