@@ -15,6 +15,8 @@ public record BucketSettings(
         this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, 0);
     }
 
-/** A topic that keeps its messages no longer has none to evict, and none older than a restore may lose. */
-public long longestUntieredMillis() { return backupMillis > 0 ? Math.min(localMillis, 2 * uploadMillis) : localMillis; }
+    /** A topic that keeps its messages no longer has none to evict, and none older than a restore may lose. */
+    public long longestUntieredMillis() {
+        return backupMillis > 0 ? Math.min(localMillis, 2 * uploadMillis) : localMillis;
+    }
 }

@@ -54,7 +54,8 @@ final class BackupWorkload implements Workload {
         this.world = cluster.world;
         this.random = world.stream("backups");
         if (cluster.blueprint.bucket instanceof BucketSettings settings) {
-            cluster.consensus.afterEachCommit(() -> noteUnsaved(Math.min(settings.localMillis(), 2 * settings.uploadMillis())));
+            cluster.consensus.afterEachCommit(
+                    () -> noteUnsaved(Math.min(settings.localMillis(), 2 * settings.uploadMillis())));
         }
     }
 

@@ -1,11 +1,11 @@
 package quire.simulator;
 
-import java.time.Instant;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -325,36 +325,47 @@ class RestorePlanTest {
     }
 
     @Test
-void aTopicThatKeepsLessThanTheDisksDoIsRestored() {
-SimulatedCluster old = SimulatedCluster.withNodes(3).bucket(new BucketSettings(60_000, PERIOD_MILLIS, 16 << 10, 2 << 10, 1 << 20, 600_000)).start();
-writeFor(4 * PERIOD_MILLIS, old.createTopic("shop.clicks", 1, Map.of("retention.ms", "60000")).getFirst());
+    void aTopicThatKeepsLessThanTheDisksDoIsRestored() {
+        SimulatedCluster old = SimulatedCluster.withNodes(3)
+                .bucket(new BucketSettings(60_000, PERIOD_MILLIS, 16 << 10, 2 << 10, 1 << 20, 600_000))
+                .start();
+        writeFor(
+                4 * PERIOD_MILLIS,
+                old.createTopic("shop.clicks", 1, Map.of("retention.ms", "60000"))
+                        .getFirst());
 
-assertComplete(restore(old, OptionalLong.empty()));
-}
+        assertComplete(restore(old, OptionalLong.empty()));
+    }
 
-@Test
-void aTopicThatIsAlwaysTrimmedBeforeItsUploadDoesNotHoldTheStatedTimeBack() {
-SimulatedCluster old = start(1);
-writeFor(10 * PERIOD_MILLIS, old.createTopic("shop.clicks", 1, Map.of("retention.bytes", "300")).getFirst());
+    @Test
+    void aTopicThatIsAlwaysTrimmedBeforeItsUploadDoesNotHoldTheStatedTimeBack() {
+        SimulatedCluster old = start(1);
+        writeFor(
+                10 * PERIOD_MILLIS,
+                old.createTopic("shop.clicks", 1, Map.of("retention.bytes", "300"))
+                        .getFirst());
 
-assertThat(old.wallMillis() - restore(old, OptionalLong.empty()).completeMillis()).isLessThan(2 * PERIOD_MILLIS + 500);
-}
+        assertThat(old.wallMillis() - restore(old, OptionalLong.empty()).completeMillis())
+                .isLessThan(2 * PERIOD_MILLIS + 500);
+    }
 
-@Test
-void aNewClusterWhoseClockIsFarBehindTakesNoEarlierDeletionForALaterOne() {
-SimulatedCluster old = start(1);
-SimulatedPartition orders = old.createPartition("shop.orders");
-writeFor(2 * PERIOD_MILLIS, orders);
-deleteRecords(orders, 10);
-writeFor(3 * PERIOD_MILLIS, orders);
-Remains remains = Remains.of(old);
-SimulatedCluster fresh = remains.successor(-1);
-fresh.setWallClock(Instant.parse("2026-06-01T00:00:00Z"));
+    @Test
+    void aNewClusterWhoseClockIsFarBehindTakesNoEarlierDeletionForALaterOne() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        writeFor(2 * PERIOD_MILLIS, orders);
+        deleteRecords(orders, 10);
+        writeFor(3 * PERIOD_MILLIS, orders);
+        Remains remains = Remains.of(old);
+        SimulatedCluster fresh = remains.successor(-1);
+        fresh.setWallClock(Instant.parse("2026-06-01T00:00:00Z"));
 
-assertThat(remains.restore(fresh, OptionalLong.empty(), false, UnaryOperator.identity()).missing()).isEmpty();
-}
+        assertThat(remains.restore(fresh, OptionalLong.empty(), false, UnaryOperator.identity())
+                        .missing())
+                .isEmpty();
+    }
 
-@Test
+    @Test
     void tenantsAreBackedUpBeforeThereIsAnyTopic() {
         SimulatedCluster old = start(1);
         assertThat(old.administer(new TenantCommand.Create(Tenant.unlisted("acme"), 1))

@@ -45,7 +45,9 @@ public final class TestBucket implements AutoCloseable {
                         "" + serverPort())
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("log").toFile()));
-        if (!Files.exists(directory.resolve("key"))) { Files.writeString(directory.resolve("key"), UUID.randomUUID() + "\n"); }
+        if (!Files.exists(directory.resolve("key"))) {
+            Files.writeString(directory.resolve("key"), UUID.randomUUID() + "\n");
+        }
         Await.until("the S3 server is ready; see " + directory.resolve("log"), Duration.ofMinutes(2), () -> {
             new Socket(InetAddress.getLoopbackAddress(), serverPort()).close();
             return Files.exists(directory.resolve("credentials"));

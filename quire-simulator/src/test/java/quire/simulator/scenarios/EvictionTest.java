@@ -1,16 +1,16 @@
 package quire.simulator.scenarios;
 
-import java.util.concurrent.CompletionException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.object.Extent;
@@ -110,32 +110,36 @@ class EvictionTest extends TieringStory {
     }
 
     @Test
-void nothingIsEvictedUntilEveryReplicaHasTheBucket() {
-c.isGivenTheBucket = false;
-c.restart();
-bucket.objects().keySet().removeIf(key -> key.contains("/node-" + c.id() + "-"));
-orders.fill(100);
-cluster.runFor(ofSeconds(30));
-assertThat(tiers().tieredOffset(orders.id())).isEqualTo(100);
-assertThat(state().localStart(orders.id())).isZero();
+    void nothingIsEvictedUntilEveryReplicaHasTheBucket() {
+        c.isGivenTheBucket = false;
+        c.restart();
+        bucket.objects().keySet().removeIf(key -> key.contains("/node-" + c.id() + "-"));
+        orders.fill(100);
+        cluster.runFor(ofSeconds(30));
+        assertThat(tiers().tieredOffset(orders.id())).isEqualTo(100);
+        assertThat(state().localStart(orders.id())).isZero();
 
-c.isGivenTheBucket = true;
-c.restart();
+        c.isGivenTheBucket = true;
+        c.restart();
 
-awaitEvicted();
-}
+        awaitEvicted();
+    }
 
-@Test
-@ExpectedToFail(value = "No entry or checkpoint records the epoch of the last evicted message", withExceptions = CompletionException.class)
-void aGroupFindsWhereItsLastEpochEndedWithoutTheBucketEvenAfterAnotherRestart() {
-aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(true);
-int firstEpoch = requireNonNull(state().partition(orders.id())).startEpoch();
-restartAll();
+    @Test
+    @ExpectedToFail(
+            value = "No entry or checkpoint records the epoch of the last evicted message",
+            withExceptions = CompletionException.class)
+    void aGroupFindsWhereItsLastEpochEndedWithoutTheBucketEvenAfterAnotherRestart() {
+        aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(true);
+        int firstEpoch = requireNonNull(state().partition(orders.id())).startEpoch();
+        restartAll();
 
-assertThat(cluster.await(orders.epochEndVia(orders.leader(), firstEpoch)).offset()).isEqualTo(20);
-}
+        assertThat(cluster.await(orders.epochEndVia(orders.leader(), firstEpoch))
+                        .offset())
+                .isEqualTo(20);
+    }
 
-@Test
+    @Test
     void aBucketThatIsEmptiedLosesNothingThatIsStillLocal() {
         List<String> texts = orders.fill(100);
         cluster.runFor(ofSeconds(4));

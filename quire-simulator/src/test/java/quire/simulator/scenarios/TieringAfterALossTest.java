@@ -1,12 +1,12 @@
 package quire.simulator.scenarios;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.state.Tiers;
 import quire.model.metadata.AdminCommand;
@@ -76,25 +76,27 @@ class TieringAfterALossTest extends TieringStory {
     }
 
     @Test
-@ExpectedToFail(value = "A piece has no gaps, so all of it before the damage is given up", withExceptions = AssertionError.class)
-void damageThatWasNeverUploadedTakesNoEarlierMessagesThatTheBucketHas() {
-List<String> texts = orders.fill(100);
-awaitUploaded();
-bucket.inject(Fault.UNAVAILABLE, 1);
-orders.fill(5);
-orders.produce("a damaged order").awaitAcknowledged();
-orders.fill(5);
-cluster.runFor(ofSeconds(2));
-c.kill();
-orders.awaitInSync(a, b);
-c.damageDisk(disk -> disk.breakSectorHolding("a damaged order"));
+    @ExpectedToFail(
+            value = "A piece has no gaps, so all of it before the damage is given up",
+            withExceptions = AssertionError.class)
+    void damageThatWasNeverUploadedTakesNoEarlierMessagesThatTheBucketHas() {
+        List<String> texts = orders.fill(100);
+        awaitUploaded();
+        bucket.inject(Fault.UNAVAILABLE, 1);
+        orders.fill(5);
+        orders.produce("a damaged order").awaitAcknowledged();
+        orders.fill(5);
+        cluster.runFor(ofSeconds(2));
+        c.kill();
+        orders.awaitInSync(a, b);
+        c.damageDisk(disk -> disk.breakSectorHolding("a damaged order"));
 
-goOnFromC();
+        goOnFromC();
 
-assertThat(orders.consumeAll()).startsWith(texts.toArray(String[]::new));
-}
+        assertThat(orders.consumeAll()).startsWith(texts.toArray(String[]::new));
+    }
 
-@Test
+    @Test
     void damageInTheOnlyCopyGivesNothingUpIfTheBucketHasThoseBatches() {
         orders.produce("a damaged order").awaitAcknowledged();
         List<String> texts = orders.fill(100);

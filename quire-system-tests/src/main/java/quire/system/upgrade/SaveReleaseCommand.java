@@ -1,7 +1,5 @@
 package quire.system.upgrade;
 
-import quire.system.Directories;
-import quire.system.TestBucket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,9 +21,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import quire.system.Await;
+import quire.system.Directories;
 import quire.system.Distribution;
 import quire.system.MoveClient;
 import quire.system.NodeProcess;
+import quire.system.TestBucket;
 import quire.system.TestCluster;
 
 /** Has a release write some of everything that it stores, and keeps that as two {@link SavedCluster}s: one stopped, one killed. A third leaves a {@link SavedBucket}. */
@@ -41,7 +41,7 @@ public final class SaveReleaseCommand {
     private static final int CROWD = 700;
 
     private static final int JOURNALS = 120;
-private static final int UPLOAD_SECONDS = 3;
+    private static final int UPLOAD_SECONDS = 3;
     private static final String SMALL_HEAP = "-Xmx128m";
     private static final Duration LIMIT = Duration.ofSeconds(60);
 
@@ -60,35 +60,43 @@ private static final int UPLOAD_SECONDS = 3;
         }
         Distribution.useLauncher(Path.of(arguments[1]).toAbsolutePath());
         for (boolean kills : List.of(false, true)) {
-var saved = new SavedCluster(arguments[0] + (kills ? "-killed" : "-stopped"));
-if (saved.exists()) { continue; }
+            var saved = new SavedCluster(arguments[0] + (kills ? "-killed" : "-stopped"));
+            if (saved.exists()) {
+                continue;
+            }
             try (var cluster = TestCluster.ofNodes(3)
                     .javaOptions(SMALL_HEAP)
                     .set("journals", JOURNALS)
                     .start()) {
                 new SaveReleaseCommand(cluster).run(kills);
-saved.saveFrom(cluster.directory());
-} }
-var saved = new SavedBucket(arguments[0]);
-if (!saved.archive().exists()) {
-Path server = Directories.temporary("quire-bucket");
-try (var bucket = new TestBucket(server, "127.0.0.1"); var cluster = bucket.configure(TestCluster.ofNodes(3).set("journals", 9), SavedBucket.PREFIX, UPLOAD_SECONDS, 1).start()) {
-saved.saveFrom(server, new SaveReleaseCommand(cluster).fillBucket());
-} } }
+                saved.saveFrom(cluster.directory());
+            }
+        }
+        var saved = new SavedBucket(arguments[0]);
+        if (!saved.archive().exists()) {
+            Path server = Directories.temporary("quire-bucket");
+            try (var bucket = new TestBucket(server, "127.0.0.1");
+                    var cluster = bucket.configure(
+                                    TestCluster.ofNodes(3).set("journals", 9), SavedBucket.PREFIX, UPLOAD_SECONDS, 1)
+                            .start()) {
+                saved.saveFrom(server, new SaveReleaseCommand(cluster).fillBucket());
+            }
+        }
+    }
 
-/** Returns what clients could read at the end. */
-private List<String> fillBucket() throws ExecutionException, InterruptedException {
-createTenants();
-cluster.createTopic(ORDERS, 3);
-cluster.createTopic(MOVED, 1);
-writeEverywhere();
-new FeatureSamples(cluster).write();
-writeEverywhere();
-List<String> contents = ClusterContents.of(cluster);
-Await.sleep(Duration.ofSeconds(4 * UPLOAD_SECONDS));
-cluster.killAll();
-return contents;
-}
+    /** Returns what clients could read at the end. */
+    private List<String> fillBucket() throws ExecutionException, InterruptedException {
+        createTenants();
+        cluster.createTopic(ORDERS, 3);
+        cluster.createTopic(MOVED, 1);
+        writeEverywhere();
+        new FeatureSamples(cluster).write();
+        writeEverywhere();
+        List<String> contents = ClusterContents.of(cluster);
+        Await.sleep(Duration.ofSeconds(4 * UPLOAD_SECONDS));
+        cluster.killAll();
+        return contents;
+    }
 
     /** A killed cluster's logs reach back to their start, so that every old entry can be replayed. A stopped one's are rewritten. */
     private void run(boolean kills) throws IOException, ExecutionException, InterruptedException {

@@ -1,9 +1,10 @@
 package quire.system.upgrade;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+
 /**
  * A ZIP file of a bucket with one cluster's backups, and of what that cluster's clients last saw.
  *

@@ -30,9 +30,11 @@ public record SavedCluster(String name) {
         return Distribution.checkout().resolve("quire-core/src/test/resources/releases/" + name + ".zip");
     }
 
-    boolean exists() { return Files.exists(file()); }
+    boolean exists() {
+        return Files.exists(file());
+    }
 
-void saveFrom(Path folder) throws IOException {
+    void saveFrom(Path folder) throws IOException {
         Files.createDirectories(file().resolveSibling(""));
         Files.deleteIfExists(file());
         try (FileSystem zip = FileSystems.newFileSystem(file(), Map.of("create", true))) {

@@ -1,14 +1,16 @@
 package quire.system.upgrade;
 
-import quire.system.Directories;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.system.Directories;
 import quire.system.TestBucket;
 import quire.system.TestCluster;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** What a release has left in a bucket can be restored by every later one. */
 class ReleasedBackupsTest {
     @ParameterizedTest
@@ -17,14 +19,18 @@ class ReleasedBackupsTest {
         Path server = Directories.temporary("quire-bucket");
         new SavedBucket(release).archive().unpackInto(server);
         try (var bucket = new TestBucket(server, "127.0.0.1");
-                var cluster = bucket.configure(TestCluster.ofNodes(3), "restored", 5, 60).start()) {
+                var cluster = bucket.configure(TestCluster.ofNodes(3), "restored", 5, 60)
+                        .start()) {
             cluster.quire("restore", "--from-prefix", SavedBucket.PREFIX).checked();
 
-            assertThat(withoutRoutes(ClusterContents.of(cluster))).isEqualTo(withoutRoutes(Files.readAllLines(server.resolve(SavedCluster.CONTENTS))));
+            assertThat(withoutRoutes(ClusterContents.of(cluster)))
+                    .isEqualTo(withoutRoutes(Files.readAllLines(server.resolve(SavedCluster.CONTENTS))));
             var samples = new FeatureSamples(cluster);
             assertThat(samples.committedIn(FeatureSamples.PAYMENTS)).containsExactly("committed");
             assertThat(samples.work(1)).singleElement().asString().startsWith("hard ");
-            assertThat(cluster.quire("tenant", "list").checked()).contains("acme", "dormant").doesNotContain("gone");
+            assertThat(cluster.quire("tenant", "list").checked())
+                    .contains("acme", "dormant")
+                    .doesNotContain("gone");
             assertThat(cluster.quire("tier", "verify").checked()).contains("all are sound");
         }
     }

@@ -29,7 +29,7 @@ public final class BackupPart implements JournalPart {
     private @Nullable JournalBackups ofJournal;
     private @Nullable CatalogBackups ofCatalog;
     private boolean isLoading;
-private long ledSinceMillis;
+    private long ledSinceMillis;
 
     BackupPart(NodeContext node, JournalContext journal, AtomicLong sequence) {
         this.node = node;
@@ -85,9 +85,11 @@ private long ledSinceMillis;
     }
 
     @Override
-public void onLeadershipStarted(ControlLog log) { ledSinceMillis = journal.nowMillis(); }
+    public void onLeadershipStarted(ControlLog log) {
+        ledSinceMillis = journal.nowMillis();
+    }
 
-@Override
+    @Override
     public void onLeadershipEnded() {
         ofJournal = null;
     }

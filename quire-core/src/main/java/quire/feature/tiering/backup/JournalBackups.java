@@ -66,7 +66,8 @@ final class JournalBackups {
     private long pruneAtMillis = Long.MIN_VALUE;
     private @Nullable BackupName latest;
 
-    JournalBackups(NodeContext node, JournalContext journal, AtomicLong sequence, RemovalLog removals, long ledSinceMillis) {
+    JournalBackups(
+            NodeContext node, JournalContext journal, AtomicLong sequence, RemovalLog removals, long ledSinceMillis) {
         this.removals = removals;
         this.node = node;
         this.journal = journal;
@@ -79,7 +80,8 @@ final class JournalBackups {
         this.epoch = journal.replica().state().epoch();
         this.epochId = journal.replica().state().epochId(epoch);
         this.pruner = new BackupPruner(node, journal, folder);
-        this.wallTimes = WallTimes.NONE.with(ledSinceMillis, bucket.earliestWallMillis() - (journal.nowMillis() - ledSinceMillis));
+        this.wallTimes = WallTimes.NONE.with(
+                ledSinceMillis, bucket.earliestWallMillis() - (journal.nowMillis() - ledSinceMillis));
         this.foreignCopies = new ForeignCopies(node, journal, times, rhythm::hurry);
     }
 

@@ -38,7 +38,7 @@ final class RestorePlanner {
     private final OperatorErrand errand;
     private final Bucket place;
     private final long clusterId;
-private final long beganMillis;
+    private final long beganMillis;
     private final OptionalLong asOfMillis;
     private final BackupFolder catalogFolder;
 
@@ -55,8 +55,8 @@ private final long beganMillis;
     private final List<String> unsaved = new ArrayList<>();
     private long completeMillis;
 
-/** How far even the least advanced of the backups' clocks is ahead of this node's. */
-private long commonAheadMillis = Long.MAX_VALUE;
+    /** How far even the least advanced of the backups' clocks is ahead of this node's. */
+    private long commonAheadMillis = Long.MAX_VALUE;
 
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
     static RestorePlan plan(
@@ -70,7 +70,7 @@ private long commonAheadMillis = Long.MAX_VALUE;
         this.errand = errand;
         this.place = place;
         this.clusterId = clusterId;
-this.beganMillis = bucket.latestWallMillis();
+        this.beganMillis = bucket.latestWallMillis();
         this.asOfMillis = asOfMillis;
         this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
         List<BackupName> listed = errand.await(catalogFolder.list());
@@ -156,12 +156,14 @@ this.beganMillis = bucket.latestWallMillis();
     /** A backup that seems to be from the future had a clock that was at least so far ahead. */
     private long corrected(long millis, BackupName name, long doubtMillis) {
         long aheadMillis = Math.max(0, name.wallMillis() - doubtMillis - beganMillis);
-commonAheadMillis = Math.min(commonAheadMillis, aheadMillis);
-return millis - aheadMillis;
-}
+        commonAheadMillis = Math.min(commonAheadMillis, aheadMillis);
+        return millis - aheadMillis;
+    }
 
-/** By the backups' own clocks, to compare with their other times. */
-private long statedMillis() { return completeMillis + commonAheadMillis; }
+    /** By the backups' own clocks, to compare with their other times. */
+    private long statedMillis() {
+        return completeMillis + commonAheadMillis;
+    }
 
     /** A journal that is younger than the catalog's backup may have the only copy of a compacted partition. It comes back as a quiet one. */
     private List<JournalKind> journals() {

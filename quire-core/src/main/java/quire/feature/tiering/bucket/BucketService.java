@@ -66,9 +66,11 @@ public final class BucketService implements NodeService {
     }
 
     /** Whether that node has shown that it has this bucket and prefix. For the engine thread. */
-public boolean isSharedBy(int node) { return claim.isSharedBy(node); }
+    public boolean isSharedBy(int node) {
+        return claim.isSharedBy(node);
+    }
 
-/** Whether that node's bucket.key is the one that most nodes have. */
+    /** Whether that node's bucket.key is the one that most nodes have. */
     public boolean hasUsualKey(int node) {
         return claim.hasUsualKey(node);
     }

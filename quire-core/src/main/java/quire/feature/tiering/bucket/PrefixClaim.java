@@ -58,13 +58,13 @@ final class PrefixClaim {
     }
 
     /** For the engine thread. If that node has no mark here, the next check comes soon. */
-boolean isSharedBy(int node) {
-boolean isMarked = fingerprints.containsKey(node);
-ticksUntilCheck = isMarked ? ticksUntilCheck : Math.min(ticksUntilCheck, LONGEST_RETRY_TICKS / 2);
-return isMarked;
-}
+    boolean isSharedBy(int node) {
+        boolean isMarked = fingerprints.containsKey(node);
+        ticksUntilCheck = isMarked ? ticksUntilCheck : Math.min(ticksUntilCheck, LONGEST_RETRY_TICKS / 2);
+        return isMarked;
+    }
 
-/** Whether no other bucket.key is on more nodes than this node's. */
+    /** Whether no other bucket.key is on more nodes than this node's. */
     boolean hasUsualKey(int node) {
         Map<Integer, String> all = fingerprints;
         return all.get(node) instanceof String own

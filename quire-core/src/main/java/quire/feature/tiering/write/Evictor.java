@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.model.metadata.Versions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import quire.feature.tiering.state.Tiers;
 import quire.model.Headroom;
 import quire.model.Ticks;
 import quire.model.entry.Payload;
+import quire.model.metadata.Versions;
 
 /** Decides when a journal's replicas may free what is in the bucket: after the local time, or sooner if one of them has a need. */
 final class Evictor {
@@ -113,7 +113,8 @@ final class Evictor {
                 : term.times.evictionMillis();
         if (evictableBytes() > 0
                 && oldestLocalMillis <= now - keptMillis
-                && job.isReady() && canEveryReplicaReadTheBucket()
+                && job.isReady()
+                && canEveryReplicaReadTheBucket()
                 && (isCutShort
                         || (awaitsMending && damage.toUploadAgain().isEmpty())
                         || now - lastRoundMillis >= pauseMillis)) {
@@ -124,12 +125,14 @@ final class Evictor {
     }
 
     /** Any of them may have to lead. A node of 0.2.0 leaves no mark to show it. */
-private boolean canEveryReplicaReadTheBucket() {
-Versions versions = term.service.node.cluster().versions();
-return term.bucket.mayWrite() && term.journal.row().replicas().stream().allMatch(node -> versions.newestOf(node) == Versions.FIRST || term.bucket.isSharedBy(node));
-}
+    private boolean canEveryReplicaReadTheBucket() {
+        Versions versions = term.service.node.cluster().versions();
+        return term.bucket.mayWrite()
+                && term.journal.row().replicas().stream()
+                        .allMatch(node -> versions.newestOf(node) == Versions.FIRST || term.bucket.isSharedBy(node));
+    }
 
-private long keptMillis(long now) {
+    private long keptMillis(long now) {
         if (isSpaceShort() && term.log.headroom() <= Headroom.FULL) {
             return 0;
         }

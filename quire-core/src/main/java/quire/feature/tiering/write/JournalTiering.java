@@ -30,10 +30,7 @@ final class JournalTiering implements JournalPart {
         this.service = service;
         this.journal = journal;
         this.backlog = new UploadBacklog(
-                journal.replica(),
-                new RetentionClasses(
-                        service.node.cluster().catalog(),
-                        service.bucket.settings()));
+                journal.replica(), new RetentionClasses(service.node.cluster().catalog(), service.bucket.settings()));
     }
 
     long untieredSinceMillis(long pieceId) {

@@ -1,10 +1,10 @@
 package quire.feature.tiering.write;
 
-import quire.spi.BucketSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
+import quire.spi.BucketSettings;
 
 /** Says which pieces are tiered, and sorts them by how long they are kept, so that most objects die whole. Any thread may ask. */
 record RetentionClasses(Catalog catalog, BucketSettings settings) {
@@ -27,7 +27,9 @@ record RetentionClasses(Catalog catalog, BucketSettings settings) {
             return Topic.numberOf(pieceId) < catalog.nextTopicNumber() ? UNTIERED : UNKNOWN;
         }
         long keptMillis = keptMillis(pieceId);
-        return topic.name().equals(Topic.GROUPS) || topic.cleanup().compacts() || keptMillis <= settings.longestUntieredMillis()
+        return topic.name().equals(Topic.GROUPS)
+                        || topic.cleanup().compacts()
+                        || keptMillis <= settings.longestUntieredMillis()
                 ? UNTIERED
                 : ofRetention(keptMillis);
     }

@@ -117,8 +117,7 @@ final class UploadBacklog {
             when !PieceIds.isAnnex(id) -> onBatch(id, bytes.length(), entry.timeMillis());
             case TierEntry.Tiered tiered -> tiered.extents().forEach(this::onTiered);
             case Payload.Trims(var trims) -> trims.forEach(this::onTrimmed);
-            case Payload.TrimSealed(var trims) ->
-                trims.forEach(this::onTrimmed);
+            case Payload.TrimSealed(var trims) -> trims.forEach(this::onTrimmed);
             case Payload.DeletePartitions(var ids) -> ids.forEach(id -> recount(id, 0));
             case TierEntry.MapRebuilt _ -> rebuild();
             default -> {}
@@ -136,12 +135,15 @@ final class UploadBacklog {
     }
 
     private void onTrimmed(Payload.Trim trim) {
-if (rows.get(trim.partitionId()) instanceof Row row) {
-if (replica.state().partition(row.pieceId) instanceof Partition piece) { row.untieredMillis = Math.max(row.untieredMillis, piece.oldestMillis()); }
-recount(row, trim.oldestMillis());
-} }
+        if (rows.get(trim.partitionId()) instanceof Row row) {
+            if (replica.state().partition(row.pieceId) instanceof Partition piece) {
+                row.untieredMillis = Math.max(row.untieredMillis, piece.oldestMillis());
+            }
+            recount(row, trim.oldestMillis());
+        }
+    }
 
-private void onTiered(Extent extent) {
+    private void onTiered(Extent extent) {
         if (rows.get(extent.piece().pieceId()) instanceof Row row) {
             if (replica.state().machine(Tiers.TYPE).tieredOffset(row.pieceId)
                     == extent.span().endOffset()) {
