@@ -281,7 +281,7 @@ public final class MembershipApis {
                         // A client keeps its member id, so a late copy of its joining would take its partitions away.
                         context.requireClient();
                     }
-                    turn.admission().heartbeat(turn.caller(), request);
+                    turn.admitHeartbeat(request);
                     return turn.library().consumerGroupHeartbeat(caller(context), request);
                 })
                 .exceptionally(failure -> {

@@ -1,5 +1,6 @@
 package quire.groups.coordinator;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -82,6 +83,11 @@ public final class GroupTurn {
     public void admitJoin(JoinGroupRequestData request) {
         admission().join(caller, request);
         joined = true;
+    }
+
+    public void admitHeartbeat(ConsumerGroupHeartbeatRequestData request) {
+        admission().heartbeat(caller, request);
+        shard.patterns.noteHeartbeat(request, caller);
     }
 
     boolean hasJoined() {

@@ -1,5 +1,8 @@
 package quire.groups.coordinator;
 
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,23 +32,47 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     private final Set<String> scheduled = new HashSet<>();
     private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
+    /** For each group and pattern, who last sent a heartbeat with it. */
+    private final Map<String, Map<String, Caller>> subscribersByGroup = new HashMap<>();
+
+    private record View(Caller caller, Namespace style) {}
+
     PatternTasks(HostedShard shard, PatternMatcher matcher, Catalog catalog) {
         this.shard = shard;
         this.matcher = matcher;
         this.catalog = catalog;
     }
 
+    void noteHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
+        if (!(shard.group(request.groupId()) instanceof ConsumerGroup group) || group.members().isEmpty()) {
+            return;
+        }
+        String pattern = request.subscribedTopicRegex() == null
+                        && group.members().get(request.memberId()) instanceof ConsumerGroupMember member
+                ? member.subscribedTopicRegex()
+                : request.subscribedTopicRegex();
+        if (pattern != null && !pattern.isEmpty()) {
+            Map<String, Caller> subscribers = subscribersByGroup.computeIfAbsent(request.groupId(), _ -> new HashMap<>(2));
+            subscribers.keySet().retainAll(group.subscribedRegularExpressions().keySet());
+            subscribers.put(pattern, caller);
+        }
+    }
+
     @Override
     public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
         GroupTurn turn = Objects.requireNonNull(shard.turn());
-        if (!scheduled.add(key)) {
+        String groupId = turn.groupId();
+        Map<String, Caller> subscribers = Map.copyOf(subscribersByGroup.getOrDefault(groupId, Map.of()));
+        // After a failover it waits to hear from each pattern's member. The library asks again at a later heartbeat.
+        boolean knowsAll = !(shard.group(groupId) instanceof ConsumerGroup group)
+                || subscribers.keySet().containsAll(group.resolvedRegularExpressions().keySet());
+        if (!knowsAll || !scheduled.add(key)) {
             return false;
         }
-        String groupId = turn.groupId();
         Caller caller = turn.caller();
         wanted.add(groupId);
         match(task, groupId, caller, caller.namespace())
-                .thenCompose(matches -> matchOtherStyle(matches, task, groupId, caller))
+                .thenCompose(matches -> matchAsOthersSee(matches, task, groupId, caller, subscribers))
                 .<R>thenApply(PatternTasks::asResult)
                 .whenComplete((result, failure) -> shard.write(
                         groupId,
@@ -66,20 +93,28 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
                 () -> withFullNames((Map<?, ?>) task.run(), style));
     }
 
-    /** While a tenant moves its clients from one style of names to the other, a group can have patterns of both. */
-    private CompletableFuture<Map<String, ResolvedRegularExpression>> matchOtherStyle(
-            Map<String, ResolvedRegularExpression> matches, TaskRunnable<?> task, String groupId, Caller caller) {
-        List<String> others = matches.keySet().stream()
-                .filter(pattern -> !Namespace.ofPattern(pattern, groupId).equals(caller.namespace()))
-                .toList();
-        if (others.isEmpty()) {
-            return CompletableFuture.completedFuture(matches);
+    /** A group can have patterns of several logins and, while a tenant moves its clients over, of both styles of names. */
+    private CompletableFuture<Map<String, ResolvedRegularExpression>> matchAsOthersSee(
+            Map<String, ResolvedRegularExpression> matches,
+            TaskRunnable<?> task,
+            String groupId,
+            Caller caller,
+            Map<String, Caller> subscribers) {
+        Map<View, List<String>> others = matches.keySet().stream()
+                .collect(Collectors.groupingBy(pattern -> {
+                    Caller own = subscribers.getOrDefault(pattern, caller);
+                    return new View(own.principal().equals(caller.principal()) ? caller : own, Namespace.ofPattern(pattern, groupId));
+                }));
+        others.remove(new View(caller, caller.namespace()));
+        var all = CompletableFuture.completedFuture(matches);
+        for (var other : others.entrySet()) {
+            all = all.thenCompose(_ -> match(task, groupId, other.getKey().caller, other.getKey().style))
+                    .thenApply(again -> {
+                        other.getValue().forEach(pattern -> matches.put(pattern, again.get(pattern)));
+                        return matches;
+                    });
         }
-        return match(task, groupId, caller, Namespace.ofPattern(others.getFirst(), groupId))
-                .thenApply(again -> {
-                    others.forEach(pattern -> matches.put(pattern, again.get(pattern)));
-                    return matches;
-                });
+        return all;
     }
 
     private static Map<String, ResolvedRegularExpression> withFullNames(Map<?, ?> matches, Namespace style) {
@@ -99,6 +134,7 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
 
     /** Stops matching for a group that has lost its members. */
     void abandon(String groupId) {
+        subscribersByGroup.remove(groupId);
         wanted.remove(groupId);
     }
 
