@@ -34,7 +34,9 @@ class PatternRightsTest {
         boolean beat() {
             var reply = client.call(heartbeat, ConsumerGroupHeartbeatResponseData.class);
             heartbeat.setMemberEpoch(reply.memberEpoch());
-            topics = reply.assignment() == null ? topics : reply.assignment().topicPartitions().size();
+            topics = reply.assignment() == null
+                    ? topics
+                    : reply.assignment().topicPartitions().size();
             return topics > 0;
         }
     }
@@ -51,7 +53,8 @@ class PatternRightsTest {
                         ownersClient,
                         Acls.allow(APP, AclOperation.READ, ResourceType.GROUP, "reports"),
                         Acls.allow(APP, AclOperation.READ, ResourceType.TOPIC, "news"));
-                assertThat(SecureServer.commit(ownersClient, "reports", node.broker.createTopic("acme.other", 1))).isEmpty();
+                assertThat(SecureServer.commit(ownersClient, "reports", node.broker.createTopic("acme.other", 1)))
+                        .isEmpty();
                 var owner = new Member(ownersClient, "sal.*");
                 var app = new Member(appsClient, ".*s");
                 TestServer.await("the owner's pattern is matched", owner::beat);

@@ -104,9 +104,7 @@ public final class SpaceAdmission implements NodeService {
         if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
             return Outcome.DISK_FULL;
         }
-        if (held.apply(journal) instanceof JournalState state
-                && state.nextOffset(write.pieceId()) == 0
-                && isHeapFull(journal)) {
+        if (lacksHeapFor(write, journal)) {
             return Outcome.HEAP_FULL;
         }
         return switch (quota.check(
@@ -117,8 +115,11 @@ public final class SpaceAdmission implements NodeService {
         };
     }
 
-    /** Whether no more partitions may be opened. The followers are taken to hold about as many as this node. */
-    boolean isHeapFull(int journal) {
+    /** Whether it would open a partition too many. The followers are taken to hold about as many as this node. */
+    boolean lacksHeapFor(ProducedBatch write, int journal) {
+        if (!(held.apply(journal) instanceof JournalState own) || own.partition(write.pieceId()) != null) {
+            return false;
+        }
         if (heldPartitions == UNCOUNTED) {
             heldPartitions = cluster.topology().journals().stream()
                     .mapToLong(row -> held.apply(row.id()) instanceof JournalState state ? state.partitionCount() : 0)

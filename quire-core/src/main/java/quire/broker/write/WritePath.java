@@ -69,6 +69,9 @@ public final class WritePath {
     public void submit(ProducedBatch write) {
         if (cannotOutwaitJournal(write)) {
             write.refuse(Outcome.UNAVAILABLE, telemetry);
+        } else if (write.batch().isTransactional() && log.isOpen() && spaceAdmission.lacksHeapFor(write, journalId)) {
+            // Beginning its transaction would open the partition.
+            refuseOnceConfirmed(write, () -> Outcome.HEAP_FULL);
         } else if (!write.batch().isTransactional() || !transactional.holdUntilOpen(write, this::submitAgain)) {
             admitOrQueue(write);
         }
@@ -191,7 +194,7 @@ public final class WritePath {
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
     private void admitNew(ProducedBatch write, Sequencer.Verdict verdict, Sequencer.Sender sender) {
         Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
-        if (space == Outcome.OVER_QUOTA || space == Outcome.SUSPENDED) {
+        if (space == Outcome.OVER_QUOTA || space == Outcome.SUSPENDED || space == Outcome.HEAP_FULL) {
             spaceAdmission
                     .sync()
                     .thenAccept(isCurrent ->

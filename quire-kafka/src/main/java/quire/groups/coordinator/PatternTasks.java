@@ -1,8 +1,5 @@
 package quire.groups.coordinator;
 
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,9 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import quire.groups.scheduling.PatternMatcher;
 import quire.kafka.Caller;
@@ -44,7 +44,8 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     }
 
     void noteHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
-        if (!(shard.group(request.groupId()) instanceof ConsumerGroup group) || group.members().isEmpty()) {
+        if (!(shard.group(request.groupId()) instanceof ConsumerGroup group)
+                || group.members().isEmpty()) {
             return;
         }
         String pattern = request.subscribedTopicRegex() == null
@@ -52,7 +53,8 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
                 ? member.subscribedTopicRegex()
                 : request.subscribedTopicRegex();
         if (pattern != null && !pattern.isEmpty()) {
-            Map<String, Caller> subscribers = subscribersByGroup.computeIfAbsent(request.groupId(), _ -> new HashMap<>(2));
+            Map<String, Caller> subscribers =
+                    subscribersByGroup.computeIfAbsent(request.groupId(), _ -> new HashMap<>(2));
             subscribers.keySet().retainAll(group.subscribedRegularExpressions().keySet());
             subscribers.put(pattern, caller);
         }
@@ -65,7 +67,9 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
         Map<String, Caller> subscribers = Map.copyOf(subscribersByGroup.getOrDefault(groupId, Map.of()));
         // After a failover it waits to hear from each pattern's member. The library asks again at a later heartbeat.
         boolean knowsAll = !(shard.group(groupId) instanceof ConsumerGroup group)
-                || subscribers.keySet().containsAll(group.resolvedRegularExpressions().keySet());
+                || subscribers
+                        .keySet()
+                        .containsAll(group.resolvedRegularExpressions().keySet());
         if (!knowsAll || !scheduled.add(key)) {
             return false;
         }
@@ -100,11 +104,11 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
             String groupId,
             Caller caller,
             Map<String, Caller> subscribers) {
-        Map<View, List<String>> others = matches.keySet().stream()
-                .collect(Collectors.groupingBy(pattern -> {
-                    Caller own = subscribers.getOrDefault(pattern, caller);
-                    return new View(own.principal().equals(caller.principal()) ? caller : own, Namespace.ofPattern(pattern, groupId));
-                }));
+        Map<View, List<String>> others = matches.keySet().stream().collect(Collectors.groupingBy(pattern -> {
+            Caller own = subscribers.getOrDefault(pattern, caller);
+            return new View(
+                    own.principal().equals(caller.principal()) ? caller : own, Namespace.ofPattern(pattern, groupId));
+        }));
         others.remove(new View(caller, caller.namespace()));
         var all = CompletableFuture.completedFuture(matches);
         for (var other : others.entrySet()) {
