@@ -6,6 +6,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -46,6 +48,28 @@ class LayeringTest {
                 .callMethod(System.class, "nanoTime")
                 .orShould()
                 .callMethod(System.class, "currentTimeMillis")
+                .check(QUIRE);
+    }
+
+    /** They allocate whatever a record asks for. {@code StoredRecords} reads in bounded memory. */
+    @Test
+    void nodesOpenNoTenantsRecordsWithKafkasParsers() {
+        DescribedPredicate<JavaCall<?>> parse = DescribedPredicate.describe(
+                "parses records",
+                call -> call.getTargetOwner().getPackageName().startsWith("org.apache.kafka.common.record")
+                        && call.getName()
+                                .matches("records|readFrom|forEach|stream|(streamingI|skipKeyValueI|spli|i)terator"));
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("quire.cli..", "quire.bench..")
+                // These read only what the coordinator has written.
+                .and()
+                .haveNameNotMatching("quire.groups.\\w+.Shard(Batches|Reader|Transactions)")
+                .should()
+                .callMethodWhere(parse)
+                .orShould()
+                .dependOnClassesThat()
+                .haveNameMatching("org.apache.kafka.clients.consumer.Kafka(Share)?Consumer")
                 .check(QUIRE);
     }
 

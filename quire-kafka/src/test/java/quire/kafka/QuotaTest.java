@@ -1,10 +1,8 @@
 package quire.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -255,11 +253,17 @@ class QuotaTest {
     @Test
     void aConnectionTooManyIsClosedUntilAnotherLeaves() {
         node.setQuotas("acme", Map.of(Quota.CONNECTIONS, 1L));
-        assertThatThrownBy(() -> node.connectAs("acme")).isInstanceOf(UncheckedIOException.class);
+        // Its login ends first, since kafkajs would take a close before that for a wrong password.
+        try (RawClient extra = node.connectAs("acme")) {
+            assertThat(extra.isClosedByServer()).isTrue();
+            assertThat(node.server.accounts().connections("acme")).isEqualTo(1);
+        }
 
         acme.close();
         TestServer.await("the first has left", () -> node.server.accounts().connections("acme") == 0);
-        node.connectAs("acme").close();
+        try (RawClient next = node.connectAs("acme")) {
+            assertThat(SecureServer.commit(next, "acme.first", orders)).isEmpty();
+        }
     }
 
     @Test

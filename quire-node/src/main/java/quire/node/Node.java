@@ -117,7 +117,10 @@ public final class Node implements NodeView {
                 config.frontDoor().proxies(),
                 this);
         host.start(voter, this::faults, () -> kafka.stats().bytesOut());
-        stallWatch.start(() -> voter().ifPresent(own -> own.giveWayIfStuck(stallWatch.secondsStuck(own.progress()))));
+        stallWatch.start(() -> voter().ifPresent(own -> {
+            own.giveWayIfStuck(stallWatch.secondsStuck(own.progress()));
+            own.handOverIfExpired(broker().cluster().topology().conditionOf(config.id()));
+        }));
     }
 
     private static void shareQuotas(EngineHost host, KafkaServer kafka, Groups groups) {

@@ -26,6 +26,7 @@ import quire.model.Ticks;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
+import quire.model.metadata.NodeCondition;
 import quire.node.config.NodeConfig;
 import quire.node.config.Settings;
 import quire.quorum.QuorumConfig;
@@ -38,6 +39,7 @@ import quire.security.Tls;
 /** Runs the controller while this node has a seat: on a thread of its own, over the Ratis quorum. */
 final class Voter implements Quorum.Listener {
     private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(5);
+    private static final Duration HANDOVER_PAUSE = Duration.ofSeconds(10);
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
@@ -47,6 +49,7 @@ final class Voter implements Quorum.Listener {
     private final CompletableFuture<Controller> controller = new CompletableFuture<>();
     private final RatisQuorum quorum;
     private final AtomicLong steps = new AtomicLong();
+    private long handOverAgainNanos = System.nanoTime();
 
     Voter(NodeConfig config, @Nullable Tls tls, EngineHost host, FatalErrorHandler fuse) throws IOException {
         guarded = fuse.guard(task -> thread.execute(() -> step(task)));
@@ -119,6 +122,14 @@ final class Voter implements Quorum.Listener {
     /** The quorum's own threads would go on renewing the term of a controller that decides nothing. */
     void giveWayIfStuck(int seconds) {
         quorum.standAside(seconds >= ThreadStallDetector.STUCK_AFTER_SECONDS);
+    }
+
+    /** A leader whose certificate has expired can't replace a connection, and no command reaches it. Call about once a second. */
+    void handOverIfExpired(NodeCondition own) {
+        if (own == NodeCondition.EXPIRED_CERTIFICATE && System.nanoTime() - handOverAgainNanos > 0) {
+            handOverAgainNanos = System.nanoTime() + HANDOVER_PAUSE.toNanos();
+            quorum.handOver();
+        }
     }
 
     RatisQuorum quorum() {

@@ -166,6 +166,12 @@ final class SaslSession implements ClientSession {
         switch (step) {
             case SaslExchange.Challenge(byte[] bytes) -> goOn(exchange, bytes);
             case SaslExchange.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(exchange, bytes);
+            case SaslExchange.Accepted(Login _, byte[] bytes) -> {
+                // kafkajs gives up for good after a close in the middle of its login, but not after one that follows
+                // it.
+                answer(exchange, bytes);
+                exchange.dismissClient();
+            }
             case SaslExchange.Refused refused
             when refused.verdict() == Logins.Verdict.WRONG && !bare ->
                 refuseIfCertain(exchange, refused, "Wrong login or password.");
@@ -232,13 +238,17 @@ final class SaslSession implements ClientSession {
     }
 
     private void goOn(InFlightRequest exchange, byte[] bytes) {
+        answer(exchange, bytes);
+        exchange.letOthersStart();
+    }
+
+    private void answer(InFlightRequest exchange, byte[] bytes) {
         if (bare) {
             exchange.replyBare(bytes);
         } else {
             exchange.reply(
                     new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(bytes));
         }
-        exchange.letOthersStart();
     }
 
     private static void refuse(InFlightRequest exchange, Errors error, String message) {
