@@ -209,6 +209,11 @@ final class RemovalSearch {
 
     /** By topic number, once all have been compared. */
     SortedMap<Long, Cause> result(long statedMillis) {
+        if (unlistedMillis > statedMillis) {
+            topics.deleted()
+                    .filter(number -> !deletedMillis.containsKey(number))
+                    .forEach(number -> note(number, Cause.TOPIC_DELETED));
+        }
         deletedMillis.forEach((number, millis) -> {
             if (millis > statedMillis && topics.hasExisted(number)) {
                 note(number, Cause.TOPIC_DELETED);

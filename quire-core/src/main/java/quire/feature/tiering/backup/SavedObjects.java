@@ -106,7 +106,7 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                 asked = asked.thenCompose(_ -> holders.apply(object).get(object.key(), 0, 1))
                         .thenRun(() -> objects.remove(object))
                         .exceptionallyCompose(failure ->
-                                Failures.isNoSuchObject(failure) ? completedFuture(null) : failedFuture(failure));
+                                Failures.confirmsAbsence(failure) ? completedFuture(null) : failedFuture(failure));
             }
             return asked;
         });

@@ -2,6 +2,7 @@ package quire.feature.tiering.backup;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
@@ -47,6 +48,11 @@ final class SavedTopics {
     @Nullable
     Kept atLast(long number) {
         return latest.get(number);
+    }
+
+    /** The numbers of those that an earlier backup has, and the newest lacks. */
+    Stream<Long> deleted() {
+        return earliest.keySet().stream().filter(number -> !latest.containsKey(number));
     }
 
     /** Whether it existed at any time from the earliest backup to the newest, even if only between two. */

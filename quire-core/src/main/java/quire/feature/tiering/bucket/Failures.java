@@ -26,6 +26,13 @@ public final class Failures {
                 && refusal.reason() == BucketException.Reason.NO_SUCH_OBJECT;
     }
 
+    /** For a key that a listing has just left out. A store may tell a login that may list only under a prefix that such a key is forbidden. */
+    public static boolean confirmsAbsence(Throwable failure) {
+        return isNoSuchObject(failure)
+                || (cause(failure) instanceof BucketException refusal
+                        && refusal.reason() == BucketException.Reason.DENIED);
+    }
+
     /** Whether the bucket answered, and doesn't have what was written. */
     public static boolean isLoss(Throwable failure) {
         return isNoSuchObject(failure) || cause(failure) instanceof MalformedException;

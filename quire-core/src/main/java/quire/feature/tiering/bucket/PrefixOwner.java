@@ -37,21 +37,28 @@ public final class PrefixOwner {
 
     /** It fails if the prefix is another cluster's. */
     static CompletableFuture<Boolean> isClaimedBy(Bucket bucket, long clusterId) {
-        return owners(bucket).thenCombine(isMarkedBy(bucket, clusterId), (owners, isMarked) -> {
-            if (!isMarked && !owners.isEmpty() && !owners.contains(nameOf(clusterId))) {
-                throw misconfigured(
-                        "the prefix belongs to cluster " + owners.getFirst() + "; give each cluster its own");
-            }
-            return isMarked;
-        });
+        return owners(bucket)
+                .thenCompose(owners -> isAmong(owners, bucket, clusterId).thenApply(isMarked -> {
+                    if (!isMarked && !owners.isEmpty()) {
+                        throw misconfigured(
+                                "the prefix belongs to cluster " + owners.getFirst() + "; give each cluster its own");
+                    }
+                    return isMarked;
+                }));
     }
 
-    /** It asks for the mark by name, since a listing may leave it out. */
     public static CompletableFuture<Boolean> isMarkedBy(Bucket bucket, long clusterId) {
-        return bucket.get(keyOf(clusterId), 0, 1)
-                .thenApply(_ -> true)
-                .exceptionallyCompose(
-                        failure -> Failures.isNoSuchObject(failure) ? completedFuture(false) : failedFuture(failure));
+        return owners(bucket).thenCompose(owners -> isAmong(owners, bucket, clusterId));
+    }
+
+    /** A listing may leave the mark out, so it is then asked for by name. */
+    private static CompletableFuture<Boolean> isAmong(List<String> owners, Bucket bucket, long clusterId) {
+        return owners.contains(nameOf(clusterId))
+                ? completedFuture(true)
+                : bucket.get(keyOf(clusterId), 0, 1)
+                        .thenApply(_ -> true)
+                        .exceptionallyCompose(failure ->
+                                Failures.confirmsAbsence(failure) ? completedFuture(false) : failedFuture(failure));
     }
 
     static String keyOf(long clusterId) {

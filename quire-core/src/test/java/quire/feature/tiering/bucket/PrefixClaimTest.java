@@ -63,6 +63,15 @@ class PrefixClaimTest {
     }
 
     @Test
+    void aStoreThatCallsAbsentKeysForbiddenCanBeClaimed() {
+        store.deny(key -> !store.objects().containsKey(key));
+
+        NODES.forEach(node -> start(node, "production/", 1));
+
+        assertThat(running.values()).allMatch(BucketService::mayWrite);
+    }
+
+    @Test
     void aPrefixThatOneNodeClaimedUnderAnEarlierReleaseIsNotTheClusters() {
         PrefixOwner.claim(store.under("prodution/"), CLUSTER).join();
 
