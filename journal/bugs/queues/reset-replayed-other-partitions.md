@@ -1,0 +1,10 @@
+# Resetting one partition of a new group replayed the others
+<!-- index: Consumer groups and queues | They were taken for added partitions -->
+
+An independent test gave a new `latest` group an offset in one partition. Its workers got every old job of the others. Kafka does the same.
+
+**Cause.** Any partition of a topic that the group knew counted as added later.
+
+**Fix.** That now holds only if the group has started all the partitions with which the topic was created. A reset of exactly those, in a topic that grew before, still replays the rest, which is the lesser harm.
+
+**Tests.** `ShareRequestsTest.partitionsThatAResetOfANewGroupLeftOut…`.
