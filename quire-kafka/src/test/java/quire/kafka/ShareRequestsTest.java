@@ -21,6 +21,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -208,6 +210,28 @@ class ShareRequestsTest {
 
         assertThat(queues.orders)
                 .endsWith(new QueueOrder(wide.partitionId(1), QueueOrder.Verb.START, QueueOrder.LATEST));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedPartitionIsReadFromItsBeginningOnlyIfTheGroupHadWorkersBefore(boolean hadWorkers) {
+        SecureServer.commit(client, "acme.first", jobs);
+        if (hadWorkers) {
+            ask(ShareRequests.join(GROUP, "acme.jobs"));
+        }
+        Topic grown = jobs.withJournals(new int[2]).numberedFrom(1, 1000);
+        node.broker.change(new Change.PutTopic(grown));
+        if (!hadWorkers) {
+            ask(ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.jobs", id));
+        }
+
+        TestServer.await(
+                "the added partition is started",
+                () -> ask(ShareRequests.join(GROUP, "acme.jobs")).isEmpty() && queues.orders.size() > 1);
+
+        assertThat(queues.orders)
+                .endsWith(new QueueOrder(
+                        grown.partitionId(1), QueueOrder.Verb.START, hadWorkers ? 0 : QueueOrder.LATEST));
     }
 
     private static ApiMessage setting(String name, String value) {

@@ -57,6 +57,7 @@ public final class Redrive {
     /**
      * @param aborted passed over, since their transactions were aborted
      * @param awaitedTopics those whose letters are kept until the group has queues there
+     * @param abandonedTopics more such topics than can be remembered. Their letters are passed over.
      * @param finished whether no other dead letter is left that was there when it began
      */
     public record Result(
@@ -66,6 +67,7 @@ public final class Redrive {
             long notTheGroups,
             long aborted,
             SortedSet<String> awaitedTopics,
+            SortedSet<String> abandonedTopics,
             boolean dryRun,
             boolean finished) {}
 
@@ -75,10 +77,14 @@ public final class Redrive {
     private final ReadLimits limits;
 
     /** Anybody who may write to the dead-letter topic can forge a letter, so only partitions in which the group has a queue get any. */
+    private final Set<TopicPartition> queues = new HashSet<>();
+
+    /** The same without those that have refused a letter. */
     private final Set<TopicPartition> targets = new HashSet<>();
 
     private final Set<String> knownTopics = new HashSet<>();
     private final SortedSet<String> awaitedTopics = new TreeSet<>();
+    private final SortedSet<String> abandonedTopics = new TreeSet<>();
     private final List<String> refusals = new ArrayList<>();
     private long stepBytes = FIRST_STEP_BYTES;
     private long maxStepBytes = MAX_STEP_BYTES;
@@ -107,9 +113,10 @@ public final class Redrive {
     public Result run(Admin admin, ClientFactory clients) throws InterruptedException {
         for (QueueReport.OfPartition queue :
                 QueueReport.fetch(admin, clients, group).partitions()) {
-            targets.add(new TopicPartition(queue.topic(), queue.partition()));
+            queues.add(new TopicPartition(queue.topic(), queue.partition()));
             knownTopics.add(queue.topic());
         }
+        targets.addAll(queues);
         String topic = deadLetterTopic(admin, group);
         if (topic.isEmpty()) {
             throw new ApiException(
@@ -137,7 +144,7 @@ public final class Redrive {
                 var place = new RedrivePlace(topicId, savedPlace(admin, partition), start);
                 isFinished &= new Pass(partition, place, new FetchedLetters(reader, partition), origins, ledger, sender)
                         .run(start, end.getValue());
-                awaitedTopics.addAll(place.topicsBehindBut(targets, knownTopics));
+                awaitedTopics.addAll(place.awaitedTopics(queues, knownTopics));
             }
         } catch (KafkaException e) {
             throw withProgress(Answers.causeOf(e));
@@ -147,7 +154,8 @@ public final class Redrive {
         if (!refusals.isEmpty()) {
             throw new ApiException(ApiException.CONFLICT, withProgress(refusals.getFirst()));
         }
-        return new Result(group, topic, redriven, others, aborted, awaitedTopics, isDryRun, isFinished);
+        return new Result(
+                group, topic, redriven, others, aborted, awaitedTopics, abandonedTopics, isDryRun, isFinished);
     }
 
     private @Nullable OffsetAndMetadata savedPlace(Admin admin, TopicPartition partition) throws InterruptedException {
@@ -215,6 +223,14 @@ public final class Redrive {
                     return false;
                 }
                 sort(from, step.to(), false);
+                if (dueCount > most - redriven) {
+                    if (redriven < most) {
+                        refusals.add(
+                                "an earlier redrive left %d messages half written, and they can only be finished together"
+                                        .formatted(dueCount));
+                    }
+                    return false;
+                }
                 finish(step, from);
             }
             for (long from = place.firstOwedTo(targets);
@@ -291,6 +307,7 @@ public final class Redrive {
                 }
                 place.pass(from, step.to(), held, knownTopics);
                 place.step = null;
+                abandonedTopics.addAll(place.shrink(queues, knownTopics));
             } finally {
                 save();
             }

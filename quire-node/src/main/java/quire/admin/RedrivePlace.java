@@ -1,5 +1,7 @@
 package quire.admin;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -7,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RedrivePlace {
     /** In place of a partition. */
     private static final int WHOLE_TOPIC = -1;
+
+    /** A commit's metadata may have 4,096, and a step needs some. */
+    private static final int MAX_CHARACTERS = 3800;
 
     private static final Pattern PART =
             Pattern.compile(" (?:step=(\\d{1,19}),(\\d{1,19}),(\\d{1,19})|([\\w.-]+):|(-?\\d{1,9})=(\\d{1,19}))");
@@ -103,13 +109,29 @@ final class RedrivePlace {
                 : origins.stream().mapToLong(this::offsetOf).reduce(offset, Math::min);
     }
 
-    /** The topics of the origins that are behind, other than these and these whole topics. */
-    List<String> topicsBehindBut(Set<TopicPartition> origins, Set<String> topics) {
+    /** The topics whose letters wait for the group to have other queues than these. */
+    List<String> awaitedTopics(Set<TopicPartition> queues, Set<String> knownTopics) {
+        return awaited(queues, knownTopics).map(TopicPartition::topic).toList();
+    }
+
+    /** Gives up the oldest of those until the rest can be saved, so that they stop no redrive. Returns their topics. */
+    List<String> shrink(Set<TopicPartition> queues, Set<String> knownTopics) {
+        List<String> abandoned = new ArrayList<>();
+        while (toCommit().metadata().length() > MAX_CHARACTERS
+                && awaited(queues, knownTopics)
+                                .min(Comparator.comparingLong(this::offsetOf))
+                                .orElse(null)
+                        instanceof TopicPartition oldest) {
+            exceptions.remove(oldest);
+            abandoned.add(oldest.topic());
+        }
+        return abandoned;
+    }
+
+    private Stream<TopicPartition> awaited(Set<TopicPartition> queues, Set<String> knownTopics) {
         return exceptions.keySet().stream()
-                .filter(origin -> offsetOf(origin) < offset && !origins.contains(origin))
-                .filter(origin -> origin.partition() != WHOLE_TOPIC || !topics.contains(origin.topic()))
-                .map(TopicPartition::topic)
-                .toList();
+                .filter(origin -> offsetOf(origin) < inheritedBy(origin) && !queues.contains(origin))
+                .filter(origin -> origin.partition() != WHOLE_TOPIC || !knownTopics.contains(origin.topic()));
     }
 
     void noteWritten(TopicPartition origin, long to) {

@@ -49,6 +49,10 @@ final class RedriveCommand extends AdminVerb {
             text += " Letters from %s are kept for a later redrive, once the group has queues there."
                     .formatted(String.join(", ", result.awaitedTopics()));
         }
+        if (!result.abandonedTopics().isEmpty()) {
+            text += " That is too many to remember, so those from %s are passed over."
+                    .formatted(String.join(", ", result.abandonedTopics()));
+        }
         return text;
     }
 }

@@ -15,6 +15,7 @@ import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
 import quire.model.metadata.Change;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.GroupSettings;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.RestoreStep;
@@ -122,7 +123,7 @@ public final class AdminCommandExecutor {
                 case AdminCommand.GrowTopic grow -> catalog.grow(grow);
                 case AdminCommand.ConfigureTopic configure -> catalog.configure(configure);
                 case AdminCommand.ConfigureGroup configure ->
-                    tenants.unlessDeleted(configure.group(), configure.tenantId(), () -> groups.configure(configure));
+                    tenants.unlessDeleted(configure.group(), configure.tenantId(), () -> configureGroup(configure));
                 case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);
                 case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
                 case AdminCommand.AcceptLoss(int journal) -> acceptLoss.apply(journal);
@@ -140,6 +141,14 @@ public final class AdminCommandExecutor {
         } catch (MalformedException e) {
             return AdminResult.refused(Code.INVALID, String.valueOf(e.getMessage()));
         }
+    }
+
+    private AdminResult configureGroup(AdminCommand.ConfigureGroup command) {
+        AdminResult result = groups.configure(command);
+        if (result.isOk() && command.set().get(GroupSettings.DEAD_LETTER_TOPIC) instanceof String topic) {
+            catalog.prepareForDeadLetters(topic);
+        }
+        return result;
     }
 
     private AdminResult reserveProducerIds(int count) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quire.controller.commit.PendingCommit;
 import quire.controller.placement.JournalPool;
 import quire.controller.placement.PartitionAssigner;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand.ConfigureTopic;
 import quire.model.metadata.AdminCommand.CreateTopic;
 import quire.model.metadata.AdminCommand.GrowTopic;
@@ -123,6 +124,15 @@ final class CatalogEditor {
         command.unset().forEach(settings::remove);
         settings.putAll(command.set());
         return settings.equals(topic.settings()) ? AdminResult.ok(topic.number()) : put(topic.withSettings(settings));
+    }
+
+    /** A dead letter is as large as its own topic let its message be. */
+    void prepareForDeadLetters(String name) {
+        if (named(name) instanceof Topic named
+                && current(named.number()) instanceof Topic topic
+                && topic.largestBatchBytes() < BatchBytes.MAX_BYTES) {
+            put(topic.withRoomForAnyBatch());
+        }
     }
 
     /** As they stand with this commit's changes so far. */

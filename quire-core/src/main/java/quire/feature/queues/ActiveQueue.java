@@ -198,7 +198,9 @@ final class ActiveQueue {
     /** How many more messages may be unfinished. A queue may always have one, so none stops for want of room that others hold. */
     long room() {
         long unfinished = deliveries.unfinishedCount();
-        long spare = led.budget.spareBytes(tenant) / Range.BYTES;
+        // One that is full of failing messages leaves room for its tenant's others.
+        long spare = led.budget.spareBytes(tenant) / Range.BYTES
+                - Math.clamp(unfinished - Deliveries.MAX_UNFINISHED, 0, Deliveries.MAX_UNFINISHED);
         if (spare <= 0) {
             // Nothing tells it when another queue makes room.
             wakeIn(Ticks.MILLIS);

@@ -55,7 +55,7 @@ final class DeadLetters {
             return;
         }
         boolean drops = queue.deliveries.settings().deadLetterTopic().isEmpty();
-        long readable = drops ? 0 : queue.readableFrom(piece, queue.deliveries.firstDyingOffset());
+        long readable = target() == null ? 0 : queue.readableFrom(piece, queue.deliveries.firstDyingOffset());
         List<Range> dying = dyingFrom(Math.max(readable, fromOffset));
         List<Range> due = dying.isEmpty() && fromOffset > readable ? dyingFrom(readable) : dying;
         if (!due.isEmpty()) {
@@ -100,20 +100,27 @@ final class DeadLetters {
         }
     }
 
+    /** Null unless the group has a dead-letter topic that can take this queue's letters. */
+    private @Nullable Topic target() {
+        return node.catalog().topic(queue.deliveries.settings().deadLetterTopic()) instanceof Topic topic
+                        && !topic.cleanup().compacts()
+                        && topic.indexOf(queue.route.partitionId()) < 0
+                ? topic
+                : null;
+    }
+
     private CompletableFuture<?> copy(List<Range> dying) {
         QueueSettings settings = queue.deliveries.settings();
         QueueHost host = node.host;
         Topic source = node.catalog().topicOfPartition(queue.route.partitionId());
-        Topic target = node.catalog().topic(settings.deadLetterTopic());
+        Topic target = target();
 
-        if (target == null || target.cleanup().compacts()) {
-            return failedFuture(new IllegalStateException("the dead-letter topic doesn't exist, or is compacted"));
+        if (target == null) {
+            return failedFuture(new IllegalStateException(
+                    "the dead-letter topic doesn't exist, is compacted, or is the one that the group reads"));
         }
         if (host == null || source == null || queue.hasEnded()) {
             return failedFuture(new IllegalStateException("its leader is changing"));
-        }
-        if (target.number() == source.number()) {
-            return failedFuture(new IllegalStateException("the group reads its own dead-letter topic"));
         }
         var postmark = new QueueHost.Postmark(
                 source,

@@ -267,6 +267,12 @@ public final class Topic {
                 name, number, salt, firstNewProducerId, journals, additions, newSettings, writers, highestBatchLimit);
     }
 
+    /** Its settings stay, and so does the limit for its producers. */
+    public Topic withRoomForAnyBatch() {
+        return new Topic(
+                name, number, salt, firstNewProducerId, journals, additions, settings, writers, BatchBytes.MAX_BYTES);
+    }
+
     public TopicWriters writers() {
         return writers;
     }

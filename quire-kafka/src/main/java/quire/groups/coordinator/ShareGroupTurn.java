@@ -58,6 +58,9 @@ public final class ShareGroupTurn {
     private static final String TOO_MANY = "A partition can have " + QueueBudget.MAX_GROUPS_PER_PARTITION
             + " share groups, and a tenant's queues have limited room. Delete groups that are no longer used.";
 
+    /** The library's, for a group to which nothing has been assigned yet. */
+    private static final int FIRST_EPOCH = 1;
+
     /** With the shard's epoch, it makes tickets rise across coordinators. */
     private static final AtomicLong TICKETS = new AtomicLong();
 
@@ -85,6 +88,8 @@ public final class ShareGroupTurn {
             shard.queueChanges.requireNoAdministration(groupId);
         }
         Map<Uuid, Set<Integer>> started = new HashMap<>();
+        boolean hasHadWorkers =
+                shard.group(groupId) instanceof ShareGroup group && group.assignmentEpoch() > FIRST_EPOCH;
         return write(state -> {
                     var result = state.shareGroupHeartbeat(EmbeddedGroupCoordinator.caller(context), request);
                     if (result.response().getValue().isPresent()
@@ -109,8 +114,9 @@ public final class ShareGroupTurn {
                     }
                 })
                 .thenCompose(result -> result.getValue()
-                        .map(wanted -> endingStart(
-                                        start(wanted.groupTopicPartitionData().topicsData(), topicsReadAmong(started)))
+                        .map(wanted -> endingStart(start(
+                                        wanted.groupTopicPartitionData().topicsData(),
+                                        hasHadWorkers ? topicsReadAmong(started) : Set.of()))
                                 .thenApply(_ -> result.getKey()))
                         .orElseGet(() -> completedFuture(result.getKey())));
     }

@@ -21,6 +21,8 @@ public final class MessageCopies implements AutoCloseable {
     /** Higher levels take minutes over the largest message. */
     private static final int TIGHT_ZSTD_LEVEL = 12;
 
+    private static final int TIGHT_GZIP_LEVEL = 8;
+
     /** Takes a record's fields. Each one's bytes are the first few of {@link #name}, and then the stream's. */
     private interface Sink {
         void put(int length, int nameBytes, InputStream rest) throws IOException;
@@ -42,7 +44,8 @@ public final class MessageCopies implements AutoCloseable {
     }
 
     /**
-     * Copies with the messages' own codec, or with a tighter one if they don't fit.
+     * Copies with the messages' own codec, or more tightly if they don't fit. That is with gzip, which every client reads,
+     * unless they had zstd already.
      *
      * @throws RecordTooLargeException if they fit in neither
      */
@@ -50,7 +53,10 @@ public final class MessageCopies implements AutoCloseable {
         try {
             return copy.apply(Decompressors.of(own));
         } catch (RecordTooLargeException _) {
-            return copy.apply(Compression.zstd().level(TIGHT_ZSTD_LEVEL).build());
+            return copy.apply(
+                    own == CompressionType.ZSTD
+                            ? Compression.zstd().level(TIGHT_ZSTD_LEVEL).build()
+                            : Compression.gzip().level(TIGHT_GZIP_LEVEL).build());
         }
     }
 

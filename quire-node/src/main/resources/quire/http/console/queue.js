@@ -23,12 +23,13 @@ function askToRedrive({ name, deadLetterTopic }) {
     fields: labelled('At most', most),
     verb: 'Redrive',
     async act(isDryRun) {
-      const { redriven, notTheGroups, aborted, awaitedTopics, finished } = await order('queue/redrive', { name, count: most.value, 'dry-run': isDryRun });
+      const { redriven, notTheGroups, aborted, awaitedTopics, abandonedTopics, finished } = await order('queue/redrive', { name, count: most.value, 'dry-run': isDryRun });
       return notice([
         `${isDryRun ? 'This would redrive' : 'Redrove'} ${counted(redriven, 'message')}.`,
         notTheGroups > 0 && ` Passed over, as not from this group's queues: ${count(notTheGroups)}.`,
         aborted > 0 && ` Passed over, as from aborted transactions: ${count(aborted)}.`,
         awaitedTopics.length > 0 && ` Letters from ${awaitedTopics.join(', ')} are kept until the group has queues there.`,
+        abandonedTopics.length > 0 && ` That is too many to remember, so those from ${abandonedTopics.join(', ')} are passed over.`,
         !finished && ' More are left for another go.',
       ], isDryRun ? '' : 'good');
     },

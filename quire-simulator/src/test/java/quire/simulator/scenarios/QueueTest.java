@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueBudget;
 import quire.feature.queues.QueueDesk;
@@ -267,6 +268,32 @@ class QueueTest {
         }
 
         assertThat(taken).isBetween(7000, (256 << 10) / Range.BYTES);
+    }
+
+    @Test
+    void deadLetterTopicHasRoomForTheLargestMessageOfAnyOther() {
+        cluster.createPartition("failed");
+
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "failed");
+
+        assertThat(requireNonNull(jobs.leader().broker().cluster().catalog().topic("failed"))
+                        .largestBatchBytes())
+                .isEqualTo(BatchBytes.MAX_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each unfinished message takes memory, and a tenant's is bounded",
+            withExceptions = AssertionError.class)
+    void anyNumberOfMessagesThatCannotFinishKeepNoNewOneOut() {
+        startOn(SimulatedCluster.withNodes(3).maxProducers(1000));
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "missing");
+        jobs.fill(9000);
+
+        for (int from = 0; from < 9000; from += 1000) {
+            assertThat(take(worker, 1000)).hasSize(1000);
+            say(from, from + 1000, Acknowledgement.Type.REJECT);
+        }
     }
 
     private record UndelayingHost(Executor parser) implements QueueHost {

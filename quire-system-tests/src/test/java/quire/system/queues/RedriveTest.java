@@ -116,6 +116,15 @@ class RedriveTest extends TenantWithQueues {
         assertThat(valuesIn("tight")).isEqualTo(jobs);
     }
 
+    @Test
+    void lettersOfMoreMissingTopicsThanCanBeRememberedStopNoRedrive() throws Exception {
+        createQueueWithLetters("many");
+        numbered(200).forEach(name -> producer.send(letter("many", "many", name.repeat(4), "old")));
+        producer.send(letter("many", "many", "many", "job")).get();
+
+        assertThat(quire("redrive many")).contains("Redrove 1 ", "so those from job-00000");
+    }
+
     private void createQueueWithLetters(String name) throws Exception {
         createQueue(name + "-dead");
         createQueue(name, "errors.deadletterqueue.topic.name", name + "-dead");

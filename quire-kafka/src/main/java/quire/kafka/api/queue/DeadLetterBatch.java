@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import quire.feature.queues.QueueHost;
 import quire.feature.queues.state.Fate;
@@ -41,15 +42,16 @@ final class DeadLetterBatch {
     }
 
     QueueHost.Letters build(MessageWalk messages) {
+        CompressionType codec = BatchRewriter.codecOf(messages.batches().getFirst());
         try {
-            return MessageCopies.fitting(
-                    BatchRewriter.codecOf(messages.batches().getFirst()), compression -> copy(messages, compression));
+            return MessageCopies.fitting(codec, compression -> copy(messages, codec, compression));
         } catch (RecordTooLargeException _) {
             throw new IllegalArgumentException("a message is too large for the dead-letter topic's max.message.bytes");
         }
     }
 
-    private QueueHost.Letters copy(MessageWalk messages, Compression compression) {
+    /** It ends before a message of another codec, so that each fits its own topic again when it is redriven. */
+    private QueueHost.Letters copy(MessageWalk messages, CompressionType codec, Compression compression) {
         // A lower limit of the topic's own doesn't count, since it would only keep the message from being saved.
         int maxBytes = Math.min(postmark.target().largestBatchBytes() + POSTMARK_BYTES, BatchBytes.MAX_BYTES);
         OffsetMap<Fate> copied = new OffsetMap<>();
@@ -59,7 +61,8 @@ final class DeadLetterBatch {
                 if (causes.firstAfter(offset) instanceof OffsetMap.Run<Range> cause
                         && cause.from() <= offset
                         && !(postmark.readsCommitted() && aborts.cover(batch))) {
-                    if (letters.count() > 0 && letters.sizeBytes() + message.sizeBytes() > USUAL_BYTES) {
+                    if (BatchRewriter.codecOf(batch) != codec
+                            || (letters.count() > 0 && letters.sizeBytes() + message.sizeBytes() > USUAL_BYTES)) {
                         return false;
                     }
                     letters.add(message, headersFor(offset, cause.value(), aborts.cover(batch)));

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueHost;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
+import quire.kafka.batch.BatchRewriter;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
 import quire.kafka.batch.MessageWalk;
@@ -162,6 +163,13 @@ class ExtremeBatchesTest {
                         .headers())
                 .contains(header(DeadLetterHeaders.ABORTED, "true"));
         assertThat(buryFirst(batch, aborts, true)).isEqualTo(new QueueHost.Letters(null, List.of(), 1));
+    }
+
+    @Test
+    void letterThatMustBeCompressedGetsACodecThatEveryClientReads() {
+        BatchBytes letter = letterOfFirst(batchOf(CompressionType.NONE, new SimpleRecord(new byte[2 << 20])));
+
+        assertThat(BatchRewriter.codecOf(letter)).isEqualTo(CompressionType.GZIP);
     }
 
     private static <T> T inLittleMemory(Supplier<T> work) {
