@@ -9,4 +9,6 @@ An independent test of queues found that workers got 0 of 10 local jobs in 45 s.
 
 Backing off after a failure would still have stalled a worker for 10 s at each try. **Cost:** one more read a second while such messages are due.
 
+The probe first ran even while the dead-letter topic was missing, so an idle cluster read for ever. The simulator's seed 986 found that.
+
 **Tests.** `QueueTest.oldMessageInABucketThatIsDown…` and `DelaySweepTest.stretchThatCannotBeRead…`.

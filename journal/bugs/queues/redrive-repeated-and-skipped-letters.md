@@ -13,6 +13,9 @@ It passed for good over letters whose topic had been made again.
 - Letters are copied as bytes, in their own codec. Steps shrink under a quota or a low `max.message.bytes`.
 - The commits ask never to expire. After seven days they did, and older letters would have been written again.
 
+**What the fix broke at first**, by a test of the change: a letter that didn't fit was compressed with zstd, which some of its topic's consumers couldn't read, so the fallback is now gzip. Letters of a hundred deleted topics
+overflowed the commit's metadata and stopped every redrive, so the oldest are now passed over, and named. And `--count 1` finished a whole step that was half done, so it now refuses.
+
 **Not chosen.** A transaction would commit letters and place together, but queues read uncommitted messages by default, so they would get every aborted try.
 
 **Cost.** A step's batches go one after another, to twelve origins at most, so letters that alternate between many partitions are redriven more slowly. A half-done step relies on its partitions remembering
