@@ -64,7 +64,7 @@ class LayeringTest {
                 .resideOutsideOfPackages("quire.cli..", "quire.bench..")
                 // These read only what the coordinator has written.
                 .and()
-                .haveNameNotMatching("quire.groups.\\w+.Shard(Batches|Reader|Transactions)")
+                .haveNameNotMatching("quire.groups.\\w+.Shard(Batches|Log|Reader|Transactions)")
                 .should()
                 .callMethodWhere(parse)
                 .orShould()
