@@ -17,8 +17,10 @@ retained message. That hides DeleteRecords in any topic old enough to expire, so
 
 **Cost.** A restore reads each journal's map and lists its objects. In a cluster where somebody deletes in every ten minutes, it needs `--accept-missing`.
 
-**What it can't see.** A topic that is first written and then deleted between two manifests, if those are 0.2.0's or the journal's leader has restarted since. DeleteRecords in a topic with `retention.bytes` is taken
-for expiry in the same cases, and if the topic is also compacted.
+An independent test of this fix found that any `retention.bytes` excused deletions from a compacted topic, or from 0.2.0's backups. The limit now excuses only a partition that is at it.
+
+**What it can't see.** A topic that is made and deleted between two backups, if those are 0.2.0's or the journal's leader has restarted since. In the same cases the unsaved bytes are estimated, so a small
+DeleteRecords in a busy topic near its size limit passes for expiry.
 
 **Test.** `RestorePlanTest`, whose seeded case mixes deletions, cleanings, moves, restarts and wrong clocks. In 250 seeds nothing was missing unnamed. One showed that `--as-of` among wrong clocks can fall on both
 sides of a compacted partition's move, which the plan names too.

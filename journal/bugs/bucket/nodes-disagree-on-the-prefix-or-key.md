@@ -11,8 +11,10 @@ One node with a fresh `bucket.key` sealed every backup of the catalog, so the ke
 | Record the prefix in the metadata | It needs the new cluster version, the first node may be the wrong one, and equal names can hide different endpoints |
 | **Have each node leave a mark where its settings point** | Chosen. Nodes that see each other's marks share a place, whatever it is called |
 
-**Fix.** `PrefixClaim` founds a place only with most of the electors' marks, and a node that knows of uploads never votes for a new one. A mark's name has a fingerprint of the key, and the catalog is saved by a
+**Fix.** `PrefixClaim` founds a place only with most of the controllers' marks, and a node that knows of uploads never votes for a new one. A mark's name has a fingerprint of the key, and the catalog is saved by a
 replica of journal 0 that has the commonest. So a key can still be changed node by node.
+
+At first all nodes elected, and later journal 0's replicas. An independent test had two seeds found one prefix, and three of five nodes then another. The controllers don't change as nodes join.
 
 **Cost.** Two listings from each node every 30 s. A cluster that starts with its prefix emptied uploads nothing until an operator makes its key under `owner/`.
 

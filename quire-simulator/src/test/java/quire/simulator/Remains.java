@@ -90,7 +90,13 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
 
     /** As {@code quire tier take-over}. */
     static void takeOver(SimulatedCluster restored) {
-        restored.runUntil(() -> backups(restored).takeOver(new Errand(restored, UnaryOperator.identity())), LIMIT);
+        takeOver(restored, false);
+    }
+
+    static void takeOver(SimulatedCluster restored, boolean isSaidToBeStopped) {
+        restored.runUntil(
+                () -> backups(restored).takeOver(new Errand(restored, UnaryOperator.identity()), isSaidToBeStopped),
+                LIMIT);
     }
 
     private static BackupService backups(SimulatedCluster cluster) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Outcome;
@@ -47,6 +48,13 @@ class RestorePlanTest {
 
     private static SimulatedCluster start(long seed) {
         return SimulatedCluster.withNodes(3).seed(seed).bucket(SETTINGS).start();
+    }
+
+    private static SimulatedCluster startAtVersion(int version) {
+        Blueprint blueprint = SimulatedCluster.withNodes(3).bucket(SETTINGS);
+        SimulatedCluster cluster = (version == 1 ? blueprint.unfinalised() : blueprint).start();
+        assertThat(cluster.clusterVersion()).isEqualTo(version);
+        return cluster;
     }
 
     private void write(SimulatedPartition partition) {
@@ -198,6 +206,28 @@ class RestorePlanTest {
                 remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
         assertThat(lacking.missing()).singleElement().asString().startsWith("shop.orders:");
         assertComplete(restore(old, OptionalLong.of(lacking.completeMillis())));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, delete", "2, delete", "1, 'compact,delete'", "2, 'compact,delete'"})
+    void deletedRecordsAreNotTakenForThoseThatASizeLimitLetGo(int version, String policy) {
+        SimulatedCluster old = startAtVersion(version);
+        SimulatedPartition orders = old.createTopic(
+                        "shop.orders", 1, Map.of("cleanup.policy", policy, "retention.bytes", "1000000"))
+                .getFirst();
+        SimulatedPartition full = old.createTopic("shop.full", 1, Map.of("retention.bytes", "8000"))
+                .getFirst();
+        writeFor(5 * PERIOD_MILLIS, orders, full);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        deleteRecords(orders, 10);
+        writeFor(2 * PERIOD_MILLIS, full);
+
+        Remains remains = Remains.of(old);
+        assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
+                        .missing())
+                .singleElement()
+                .asString()
+                .startsWith("shop.orders:");
     }
 
     @Test

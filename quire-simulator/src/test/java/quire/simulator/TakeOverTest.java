@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,19 @@ class TakeOverTest {
     TakeOverTest() {
         first.createPartition("shop.orders");
         first.runFor(ofSeconds(20));
+    }
+
+    /** Each cluster has a simulation of its own, so the question and its answer are carried across. */
+    private static void carryProbes(SimulatedCluster asker, String prefix, SimulatedCluster other, String prefixThere) {
+        Map<String, byte[]> there = other.bucket().objects();
+        asker.bucket().beforeChanging(key -> {
+            if (key.startsWith(prefix + "nodes/")) {
+                String probe = prefixThere + key.substring(prefix.length());
+                there.put(probe, new byte[1]);
+                other.runFor(ofSeconds(2));
+                asker.bucket().objects().computeIfAbsent(key + "-alive", _ -> there.get(probe + "-alive"));
+            }
+        });
     }
 
     private static SimulatedCluster restore(SimulatedCluster old) {
@@ -46,17 +60,36 @@ class TakeOverTest {
     }
 
     @Test
+    void aPrefixThatAnotherRestoredClusterStillReadsIsNotTakenOver() {
+        String prefix = Remains.of(first).prefix();
+        Remains remains = Remains.of(first);
+        SimulatedCluster trial = restore(first);
+        Remains otherId = new Remains(
+                remains.objects(), remains.clusterId() + 1, prefix, remains.wallMillis(), remains.settings());
+        SimulatedCluster production = remains.restore(
+                        otherId.successor(-2), OptionalLong.empty(), false, UnaryOperator.identity())
+                .cluster();
+        carryProbes(trial, prefix, production, prefix);
+
+        assertThatThrownBy(() -> Remains.takeOver(trial)).hasMessageContaining("is still running");
+    }
+
+    @Test
+    void aClusterWhoseNodesCannotBeAskedIsTakenOverOnlyOnTheOperatorsWord() {
+        first.bucket().objects().keySet().removeIf(key -> key.startsWith("nodes/"));
+        SimulatedCluster restored = restore(first);
+
+        assertThatThrownBy(() -> Remains.takeOver(restored)).hasMessageContaining("--stopped");
+        Remains.takeOver(restored, true);
+
+        assertThat(restored.bucket().objects().keySet()).anyMatch(key -> key.contains("heir/"));
+    }
+
+    @Test
     void anIdleClusterThatStillRunsIsNotTakenOver() {
         String prefix = Remains.of(first).prefix();
         SimulatedCluster trial = restore(first);
-        // Each has a simulation of its own, so the question and its answer are carried across.
-        trial.bucket().beforeChanging(key -> {
-            if (key.startsWith(prefix + "nodes/")
-                    && first.bucket().objects().putIfAbsent(key.substring(prefix.length()), new byte[1]) == null) {
-                first.runFor(ofSeconds(2));
-                trial.bucket().objects().putAll(Remains.of(first).objects());
-            }
-        });
+        carryProbes(trial, prefix, first, "");
 
         assertThatThrownBy(() -> Remains.takeOver(trial)).hasMessageContaining("is still running");
         assertThat(trial.bucket().objects().keySet()).noneMatch(key -> key.contains("heir/") || key.contains("probe"));

@@ -164,10 +164,17 @@ public final class TierCommand {
             description =
                     "After a restore, delete the old cluster's backups, and from now on its expired and deleted messages too. That cluster can then never run or be restored again. It first waits 90 s for any of its nodes to answer.",
             footer = "%nExample:%n  quire tier take-over")
-    void takeOver(@Mixin ClusterApi api, @Mixin Output output) {
+    void takeOver(
+            @Option(
+                            names = "--stopped",
+                            description =
+                                    "Vouch that the old cluster has stopped. It is needed only if that ran 0.2.0, whose nodes can't be asked.")
+                    boolean isStopped,
+            @Mixin ClusterApi api,
+            @Mixin Output output) {
         boolean isDone = false;
         while (!isDone) {
-            isDone = api.call(ApiClient::takeOverPrefixes);
+            isDone = api.call(node -> node.takeOverPrefixes(isStopped));
         }
         output.print(
                 Map.of("takenOver", true),

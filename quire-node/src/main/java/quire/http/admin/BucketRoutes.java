@@ -114,7 +114,9 @@ public final class BucketRoutes {
     public Response takeOver(Request request) {
         requireBucket();
         try {
-            boolean isDone = node.broker().service(BackupService.class).takeOver(new BlockingErrand(node.broker()));
+            boolean isDone = node.broker()
+                    .service(BackupService.class)
+                    .takeOver(new BlockingErrand(node.broker()), request.flag("stopped"));
             request.pass().audit("TakeOver", isDone ? "done" : "begun");
             return Response.json(isDone);
         } catch (IllegalStateException e) {

@@ -167,8 +167,9 @@ public final class ApiClient {
     }
 
     /** Returns whether that was the last step. */
-    public boolean takeOverPrefixes() throws IOException {
-        return Json.read(call("POST", "api/tier/take-over"), Boolean.class);
+    public boolean takeOverPrefixes(boolean isSaidToBeStopped) throws IOException {
+        return Json.read(
+                call("POST", "api/tier/take-over" + (isSaidToBeStopped ? "?stopped=true" : "")), Boolean.class);
     }
 
     public void startRestore(String prefix, @Nullable Instant asOf, boolean acceptsMissing) throws IOException {

@@ -93,8 +93,8 @@ public final class BackupService implements NodeService {
     }
 
     /** Takes one step of a {@link TakeOver}, and returns whether that was the last. */
-    public boolean takeOver(OperatorErrand errand) {
-        return new TakeOver(node, bucket, errand).step();
+    public boolean takeOver(OperatorErrand errand, boolean isSaidToBeStopped) {
+        return new TakeOver(node, bucket, errand, isSaidToBeStopped).step();
     }
 
     /** The age of the oldest change that this node has yet to save. For the engine thread. */
@@ -127,7 +127,7 @@ public final class BackupService implements NodeService {
                 .findFirst()
                 .filter(_ -> !restoration.ownsSources() && !restoration.isUnderWay())
                 .map(source ->
-                        "erases nothing under the prefix '%s', from which the cluster was restored; once the old cluster is gone for good, run `quire tier take-over`"
+                        "erases nothing under the prefix '%s', from which the cluster was restored; once the old cluster is gone for good, and this is the one to keep, run `quire tier take-over`"
                                 .formatted(source.prefix()));
     }
 

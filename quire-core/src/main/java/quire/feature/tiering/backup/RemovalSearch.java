@@ -46,9 +46,10 @@ final class RemovalSearch {
     /**
      * A partition's latest piece, by which a restore goes.
      *
-     * @param mostBytes the most that the partition can have held, with what wasn't saved
+     * @param bytes all that the partition held
+     * @param isSizeKnown whether that includes what wasn't saved
      */
-    private record Latest(Piece piece, long startOffset, long mostBytes) {}
+    private record Latest(Piece piece, long startOffset, long bytesEver, long bytes, boolean isSizeKnown) {}
 
     private final SavedTopics topics;
     private final SavedObjects objects;
@@ -100,12 +101,10 @@ final class RemovalSearch {
             long start = piece.gaps()
                     .skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own)
                             .startOffset());
-            long bytes = unsavedBytes == null || piece.sealed()
-                    ? Long.MAX_VALUE
-                    : own.retainedBytes() + piece.bytesInHistory() + unsavedBytes;
+            long bytes = own.retainedBytes() + piece.bytesInHistory() + Objects.requireNonNullElse(unsavedBytes, 0L);
             partitions.merge(
                     PieceIds.partitionOf(saved.id()),
-                    new Latest(piece, start, bytes),
+                    new Latest(piece, start, saved.bytesEver(), bytes, unsavedBytes != null && !piece.sealed()),
                     (one, other) -> one.piece.number() > other.piece.number() ? one : other);
         }
     }
@@ -154,7 +153,8 @@ final class RemovalSearch {
             long from = isNew ? 0 : saved.extent().startOffset();
             long to = restoredStart(saved, latest);
             if (from < to
-                    && (kept.bytes() == Long.MAX_VALUE || (latest.mostBytes < kept.bytes() && !kept.compacts()))) {
+                    && !isAtSizeLimit(
+                            latest, kept, saved, isNew || earlier.name().equals(first))) {
                 long expiredMillis = nowMillis - kept.millis();
                 boolean wereUnsaved =
                         to > saved.extent().endOffset() || from < saved.extent().startOffset();
@@ -179,6 +179,16 @@ final class RemovalSearch {
                 : objects.forEachExtent(
                         earlier.contents(),
                         extent -> doubts.getOrDefault(extent.piece(), _ -> {}).accept(extent.span()));
+    }
+
+    /** If the unsaved bytes aren't known, they are taken as twice the growth since the earliest manifest, which spans an upload. */
+    private static boolean isAtSizeLimit(Latest latest, Kept kept, SavedPiece earlier, boolean isEarliest) {
+        if (kept.bytes() == Long.MAX_VALUE || kept.compacts() || latest.isSizeKnown) {
+            return latest.bytes >= kept.bytes();
+        }
+        long grownBytes =
+                latest.bytesEver - (latest.piece.number() == earlier.piece().number() ? earlier.bytesEver() : 0);
+        return !isEarliest || latest.bytes + 2 * grownBytes >= kept.bytes();
     }
 
     /** Whether the restored cluster would itself remove some of the piece, which the earlier settings kept. */

@@ -19,8 +19,10 @@ import quire.spi.NodeContext;
 /**
  * Makes a restored cluster's predecessors' objects its own, so that its passes delete and erase those too. It shows that they have stopped, marks their prefixes,
  * deletes their backups, and only then tells the controller. So one that stops short can be begun again on any node.
+ *
+ * @param isSaidToBeStopped the operator's word, which counts only for a cluster whose nodes can't be asked
  */
-record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
+record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand, boolean isSaidToBeStopped) {
     /** A cluster that has clients saves its catalog at every turn, since that records how far its journals have got. */
     private static final int MISSED_BACKUPS = 3;
 
@@ -57,7 +59,13 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
         if (!unmarked.isEmpty()) {
             unmarked.forEach(this::requireSilent);
             requireOwnBackups();
-            long waitMillis = unmarked.stream().mapToLong(this::probe).max().orElseThrow();
+            long waitMillis = unmarked.stream()
+                    // One that a predecessor has taken over was asked then.
+                    .filter(source ->
+                            errand.await(PrefixOwner.heirs(under(source))).isEmpty())
+                    .mapToLong(this::probe)
+                    .max()
+                    .orElse(0);
             if (waitMillis > 0) {
                 errand.pause(Collections.min(List.of(Duration.ofMillis(waitMillis), LONGEST_PAUSE)));
                 return false;
@@ -110,7 +118,12 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
         long self = node.cluster().clusterId();
         long patienceMillis = Math.max(LEAST_PROBE_MILLIS, MISSED_CHECKS * NodeMarks.checkMillis(bucket.settings()));
         long nowMillis = bucket.bucketWallMillis();
-        for (NodeMarks.Probe probe : errand.await(marks.list()).probes()) {
+        NodeMarks.Listing listed = errand.await(marks.list());
+        errand.require(
+                listed.hasNodes() || isSaidToBeStopped,
+                "the cluster of the prefix '%s' ran 0.2.0, whose nodes can't be asked whether they still run; if any does, its messages would be erased. Make sure that all have stopped for good, and add --stopped"
+                        .formatted(source.prefix()));
+        for (NodeMarks.Probe probe : listed.probes()) {
             if (!probe.heir().equals(PrefixOwner.nameOf(self))) {
                 continue;
             }
@@ -121,7 +134,7 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand) {
             errand.await(marks.withdraw(probe));
             errand.require(
                     !probe.isAnswered() || ageMillis >= STALE_PROBE_MILLIS,
-                    "the cluster of the prefix '%s' is still running; stop all its nodes for good, and try again"
+                    "the cluster of the prefix '%s', or another that was restored from it, is still running and would lose its messages; stop all its nodes for good, and try again"
                             .formatted(source.prefix()));
         }
         errand.await(marks.ask(self, nowMillis));

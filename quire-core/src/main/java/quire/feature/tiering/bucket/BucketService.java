@@ -168,7 +168,7 @@ public final class BucketService implements NodeService {
         if (++ticks % Math.ceilDiv(settings().uploadMillis(), Ticks.MILLIS) == 0 && mayWrite()) {
             refusedDeletions.retrySome(bucket());
         }
-        claim.tick(clusterId.getAsLong(), roll);
+        claim.tick(clusterId.getAsLong(), roll, restoration.get());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package quire.feature.tiering.bucket;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import quire.feature.tiering.state.Tiers;
@@ -12,25 +13,23 @@ import quire.partition.JournalState;
  *
  * @param electors the nodes that choose the prefix at first
  * @param votesToFound how many of those must have marked it
- * @param marksToJoin how many nodes must have marked a prefix that names the cluster already, since 0.2.0 let any one node write that
+ * @param marksToJoin how many nodes of any kind must have, even if it names the cluster already: 0.2.0 let any one node write that
  * @param hasUploads whether this node knows that the cluster has put messages in a bucket
  */
 public record ClusterRoll(
         int self, Set<Integer> nodes, Set<Integer> electors, int votesToFound, int marksToJoin, boolean hasUploads) {
-    /** Once there are journals, only nodes that hold one elect, since new ones can't know of any uploads. */
+    /** The controllers elect, since they stay the same while nodes join, and two majorities of them always meet. */
     public static ClusterRoll of(int self, ClusterState cluster, Stream<JournalState> replicas) {
         boolean hasUploads =
                 replicas.anyMatch(state -> state.machine(Tiers.TYPE).uploadedBytes() > 0);
         Topology topology = cluster.topology();
         Set<Integer> nodes = topology.nodes().keySet();
-        Set<Integer> electors = topology.journals().isEmpty()
-                ? nodes
-                : Set.copyOf(topology.journal(0).replicas());
+        Set<Integer> electors = Set.copyOf(cluster.controllers().idsOr(List.copyOf(nodes)));
         return new ClusterRoll(
                 self,
                 nodes,
                 electors,
-                Math.max(2, electors.size() / 2 + 1),
+                electors.size() / 2 + 1,
                 cluster.versions().allows(2) ? 2 : 1,
                 hasUploads);
     }

@@ -20,7 +20,7 @@ import quire.spi.BucketSettings;
  *
  * <pre>
  * nodes/CLUSTER/node-ID-FINGERPRINT   this node has this bucket and prefix, and a bucket.key with that fingerprint
- * nodes/CLUSTER/probe-HEIR-MILLIS     a restored cluster asks whether any node still runs
+ * nodes/CLUSTER/probe-HEIR-MILLIS     a restored cluster asks whether any node still uses the prefix
  * nodes/CLUSTER/probe-HEIR-MILLIS-alive   one does
  * </pre>
  */
@@ -38,6 +38,11 @@ public record NodeMarks(Bucket bucket, long clusterId) {
             return matching(NODE)
                     .collect(Collectors.toMap(
                             mark -> (int) Long.parseLong(mark.group(1)), mark -> mark.group(2), (first, _) -> first));
+        }
+
+        /** Those of 0.2.0 leave none. */
+        public boolean hasNodes() {
+            return !fingerprints().isEmpty();
         }
 
         List<String> marksOf(int node) {
@@ -101,9 +106,9 @@ public record NodeMarks(Bucket bucket, long clusterId) {
         return put("probe-" + PrefixOwner.nameOf(heirId) + "-" + nowMillis);
     }
 
-    CompletableFuture<Void> answerAll(Listing listing) {
+    CompletableFuture<Void> answerAllBut(long ownClusterId, Listing listing) {
         return CompletableFuture.allOf(listing.probes().stream()
-                .filter(probe -> !probe.isAnswered)
+                .filter(probe -> !probe.isAnswered && !probe.heir.equals(PrefixOwner.nameOf(ownClusterId)))
                 .map(probe -> put(probe.name + ALIVE))
                 .toArray(CompletableFuture<?>[]::new));
     }

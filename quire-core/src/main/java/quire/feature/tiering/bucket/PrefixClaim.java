@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.Ticks;
+import quire.model.metadata.Restoration;
 import quire.spi.BucketException;
 
 /**
@@ -86,11 +87,12 @@ final class PrefixClaim {
     }
 
     /** Before the node has found its cluster it can only look, but that shows a wrong endpoint or login. */
-    void tick(long clusterId, Supplier<ClusterRoll> roll) {
+    void tick(long clusterId, Supplier<ClusterRoll> roll, Restoration restoration) {
         if (isChecking || --ticksUntilCheck >= 0) {
             return;
         }
         isChecking = true;
+        answerUnderSources(restoration, clusterId);
         CompletableFuture<?> answer = clusterId == 0
                 ? PrefixOwner.owners(service.bucket())
                 : check(new NodeMarks(service.bucket(), clusterId), roll.get());
@@ -108,6 +110,16 @@ final class PrefixClaim {
                             : thrown != null && failure == null ? retryTicks : LONGEST_RETRY_TICKS;
                 },
                 engine);
+    }
+
+    /** This cluster reads its predecessors' objects, which another that was restored from them would erase once it took them over. */
+    private void answerUnderSources(Restoration restoration, long clusterId) {
+        for (Restoration.Source source :
+                restoration.ownsSources() ? List.<Restoration.Source>of() : restoration.sources()) {
+            var marks = new NodeMarks(service.bucket().under(source.prefix()), source.clusterId());
+            // The bucket's traffic reports a failure.
+            var _ = marks.list().thenCompose(listed -> marks.answerAllBut(clusterId, listed));
+        }
     }
 
     private void onFailed(Throwable cause) {
@@ -143,7 +155,7 @@ final class PrefixClaim {
             found.put(roll.self(), marks.fingerprintOf(service.catalogSecret()));
             fingerprints = found;
             hasOddKey = !hasUsualKey(roll.self());
-            return marks.answerAll(listed).thenApply(_ -> listed);
+            return marks.answerAllBut(marks.clusterId(), listed).thenApply(_ -> listed);
         });
     }
 
@@ -169,9 +181,9 @@ final class PrefixClaim {
     }
 
     private void requireCompany(Set<Integer> marked, ClusterRoll roll, boolean isClaimed) {
-        boolean hasCompany = isClaimed
-                ? marked.size() >= roll.marksToJoin()
-                : roll.electors().stream().filter(marked::contains).count() >= roll.votesToFound();
+        boolean hasCompany = marked.size() >= roll.marksToJoin()
+                && (isClaimed
+                        || roll.electors().stream().filter(marked::contains).count() >= roll.votesToFound());
         if (!hasCompany && !isHeld) {
             throw new TooFewMarks(
                     "only nodes %s use this bucket and prefix; give every node the same bucket.endpoint, bucket.name and bucket.prefix"

@@ -2,13 +2,22 @@ package quire.feature.tiering.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket;
+import quire.model.metadata.Address;
+import quire.model.metadata.Change;
+import quire.model.metadata.ChangeSet;
+import quire.model.metadata.ClusterState;
+import quire.model.metadata.Controllers;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketHost;
 import quire.spi.BucketSettings;
@@ -69,6 +78,32 @@ class PrefixClaimTest {
         NODES.forEach(node -> start(node, "production/", 1));
 
         assertThat(running.values()).allMatch(BucketService::mayWrite);
+    }
+
+    @Test
+    void nodesThatJoinLaterHaveNoSayInWhichPrefixIsTheClusters() {
+        var cluster = new ClusterState();
+        var seats = NODES.stream()
+                .map(node -> new Controllers.Seat(node, new Address("seed", node)))
+                .toList();
+        cluster.apply(
+                new ChangeSet(
+                        1,
+                        List.of(
+                                new Change.PutControllers(new Controllers(seats, 3, List.of())),
+                                new Change.PutJournal(new JournalRow(
+                                        0,
+                                        1,
+                                        1,
+                                        3,
+                                        List.of(3, 4, 5),
+                                        List.of(),
+                                        JournalRow.NOBODY,
+                                        0,
+                                        JournalKind.QUIET)))),
+                ClusterState.Observer.NONE);
+
+        assertThat(ClusterRoll.of(4, cluster, Stream.empty()).electors()).isEqualTo(NODES);
     }
 
     @Test
