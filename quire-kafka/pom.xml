@@ -25,6 +25,12 @@
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
     </dependency>
+    <!-- The version that kafka-clients brings at run time. -->
+    <dependency>
+      <groupId>org.xerial.snappy</groupId>
+      <artifactId>snappy-java</artifactId>
+      <version>1.1.10.7</version>
+    </dependency>
     <!-- The group coordinator, and the modules whose types appear in its hooks. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -63,15 +63,10 @@ final class TransactionalWrites {
 
     /** A client that has taken a stored batch's sequence back, and aborted, sends the same again in its next transaction. That is no retry. */
     boolean redoesAbortedWork(ProducedBatch write, Sequencer.Verdict verdict) {
-        if (!write.batch().isTransactional() || !write.retry().style().reusesSequences()) {
-            return false;
-        }
-        long producerId = write.batch().producerId();
-        return switch (verdict) {
-            case Sequencer.Repeat(long baseOffset) -> gate.wasAborted(write.pieceId(), producerId, baseOffset);
-            case Sequencer.OldRepeat old -> gate.wasAborted(write.pieceId(), producerId, old.latestOffset());
-            default -> false;
-        };
+        return write.batch().isTransactional()
+                && write.retry().style().reusesSequences()
+                && verdict instanceof Sequencer.Repeat(long baseOffset)
+                && gate.wasAborted(write.pieceId(), write.batch().producerId(), baseOffset);
     }
 
     /** For any new batch. As in Kafka, a producer can't write outside a transaction that it has open in the partition. */

@@ -25,11 +25,15 @@ import quire.spi.CleanerHost;
  * </pre>
  *
  * <p>Each batch starts where the one before ended, so storage sees no gap. Each ends on a record, since clients stall on a reply
- * that has none at or after their offset. Where survivors lie further apart than a batch can span, another copy begins.
+ * that has none at or after their offset. Where survivors lie further apart than a batch can span, or one is too large to be
+ * encoded anew, another copy begins.
  */
 final class CopyWriter {
     /** The most that a record takes besides its key, value and headers. */
     private static final int RECORD_OVERHEAD_BYTES = 21;
+
+    /** The rest of the ids are left for the next pass, and for gaps. */
+    private static final int MAX_COPIES_FOR_SIZE = PieceIds.COPY_SLOTS / 4;
 
     private final long partitionId;
 
@@ -116,7 +120,7 @@ final class CopyWriter {
         if (building != null && (building.sizeBytes() + bytes > sharedBytes || isOutOfReach(lastOffset))) {
             finishBatch(entries);
         }
-        openCopyIfNeeded(firstOffset, lastOffset, entries);
+        leapIfOutOfReach(firstOffset, lastOffset);
         if (bytes <= sharedBytes) {
             addToShared(source, kept, entries);
         } else {
@@ -145,6 +149,10 @@ final class CopyWriter {
         IntPredicate wanted = index -> index >= first && index <= last && kept.get(index);
         BatchBytes batch = format.select(source, wanted, baseOffset, Math.max(maxBytes, source.length()));
         if (batch == null && first == last) {
+            if (source.baseOffset() > baseOffset && copies.size() < MAX_COPIES_FOR_SIZE) {
+                // At its own base offset, a record takes no more room than it did.
+                baseOffset = source.baseOffset();
+            }
             batch = format.select(source, wanted, baseOffset, BatchBytes.MAX_BYTES);
         }
         if (batch != null) {
@@ -163,15 +171,15 @@ final class CopyWriter {
     private void endWith(BatchBytes marker, List<Payload> entries) {
         finishBatch(entries);
         long offset = marker.endOffset() - 1;
-        openCopyIfNeeded(offset, offset, entries);
+        leapIfOutOfReach(offset, offset);
         BatchBytes batch = Marker.in(marker).toBatchAfter((int) (offset - baseOffset));
         batch.stamp(baseOffset, marker.leaderEpoch());
         append(batch, entries);
     }
 
-    private void openCopyIfNeeded(long firstOffset, long lastOffset, List<Payload> entries) {
-        if (copies.isEmpty() || isOutOfReach(lastOffset)) {
-            openCopy(isOutOfReach(lastOffset) ? firstOffset : baseOffset, entries);
+    private void leapIfOutOfReach(long firstOffset, long lastOffset) {
+        if (isOutOfReach(lastOffset)) {
+            baseOffset = firstOffset;
         }
     }
 
@@ -185,7 +193,6 @@ final class CopyWriter {
                     "its messages lie in too many stretches that are billions of offsets apart");
         }
         int number = freeNumbers.next();
-        baseOffset = startOffset;
         copies.add(new Payload.CopyRange(number, startOffset, startOffset));
         entries.add(new Payload.OpenCopy(partitionId, number, startOffset));
     }
@@ -200,6 +207,9 @@ final class CopyWriter {
     }
 
     private void append(BatchBytes batch, List<Payload> entries) {
+        if (copies.isEmpty() || copies.getLast().endOffset() < baseOffset) {
+            openCopy(baseOffset, entries);
+        }
         Payload.CopyRange copy = copies.removeLast();
         baseOffset += batch.recordCount();
         copies.add(new Payload.CopyRange(copy.number(), copy.startOffset(), baseOffset));

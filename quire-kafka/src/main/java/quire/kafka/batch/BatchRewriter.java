@@ -17,6 +17,7 @@ import quire.model.entry.BatchBytes;
 /** Changes a valid batch as its topic's {@link BatchRules} ask. A retry comes out as a copy of its original, so it is still recognised. */
 public final class BatchRewriter {
     private static final int BASE_TIMESTAMP_AT = 27;
+    private static final int PRODUCER_AT = 43;
     private static final int STEP_BYTES = 16 << 10;
 
     private BatchRewriter() {}
@@ -74,5 +75,18 @@ public final class BatchRewriter {
                 .putLong(BASE_TIMESTAMP_AT, nowMillis)
                 .putLong(BatchValidator.MAX_TIMESTAMP_AT, nowMillis);
         BatchValidator.renewChecksum(batch);
+    }
+
+    /** A copy that belongs to no producer or transaction. */
+    static BatchBytes withoutProducer(BatchBytes batch) {
+        byte[] copy = batch.array().clone();
+        copy[RecordScanner.CODEC_AT] &= (byte) ~BatchValidator.TRANSACTIONAL;
+        ByteBuffer.wrap(copy)
+                .position(PRODUCER_AT)
+                .putLong(RecordBatch.NO_PRODUCER_ID)
+                .putShort(RecordBatch.NO_PRODUCER_EPOCH)
+                .putInt(RecordBatch.NO_SEQUENCE);
+        BatchValidator.renewChecksum(copy);
+        return new BatchBytes(copy);
     }
 }

@@ -1,10 +1,13 @@
 package quire.kafka.batch;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 import quire.spi.BatchFormat;
@@ -14,6 +17,7 @@ public final class KafkaBatchFormat implements BatchFormat {
     /** A producer may have compressed far better than a codec's default level does. Zstandard's looks 8 MiB back, and still higher ones take minutes. */
     private static final Map<CompressionType, Compression> TIGHT = Map.of(
             CompressionType.GZIP, Compression.gzip().level(9).build(),
+            CompressionType.SNAPPY, new WideSnappy(),
             CompressionType.LZ4, Compression.lz4().level(12).build(),
             CompressionType.ZSTD, Compression.zstd().level(17).build());
 
@@ -24,6 +28,12 @@ public final class KafkaBatchFormat implements BatchFormat {
 
     @Override
     public @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes) {
+        int count = ByteBuffer.wrap(source.array()).getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+        if (baseOffset == source.baseOffset()
+                && source.length() <= maxBytes
+                && IntStream.range(0, count).allMatch(places)) {
+            return BatchRewriter.withoutProducer(source);
+        }
         CompressionType codec = BatchRewriter.codecOf(source);
         BatchBytes usual = select(source, places, baseOffset, maxBytes, Decompressors.of(codec));
         return usual == null && TIGHT.get(codec) instanceof Compression tight

@@ -1,10 +1,12 @@
 package quire.kafka.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -109,6 +111,31 @@ class KafkaBatchFormatTest {
 
         assertThat(describe(decode(selected), _ -> true)).isEqualTo(describe(decode(source), offset -> offset > 0));
         assertThat(describe(decode(keep(source, _ -> true)), _ -> true)).isEqualTo(describe(decode(source), _ -> true));
+    }
+
+    @Test
+    void aRecordThatOnlyWideSnappyBlocksCompressStillFits() {
+        byte[] noise = new byte[3000];
+        new Random(1).nextBytes(noise);
+        byte[] repeated = HexFormat.of().formatHex(noise).repeat(200).getBytes(UTF_8);
+        BatchBytes source = batchOf(CompressionType.SNAPPY, new SimpleRecord(repeated));
+        source.stamp(9, 0);
+
+        BatchBytes selected = requireNonNull(format.select(source, _ -> true, 0, source.length() * 3 / 4));
+
+        assertThat(describe(decode(keep(selected, _ -> true)), _ -> true))
+                .isEqualTo(describe(decode(source), _ -> true));
+    }
+
+    @Test
+    void aBatchThatIsSelectedWholeAndInPlaceLosesOnlyItsProducer() {
+        BatchBytes source = batchOf(CompressionType.GZIP, new SimpleRecord(new byte[9]));
+
+        RecordBatch selected = decode(requireNonNull(format.select(source, _ -> true, 0, source.length())));
+
+        selected.ensureValid();
+        assertThat(selected.hasProducerId()).isFalse();
+        assertThat(describe(selected, _ -> true)).isEqualTo(describe(decode(source), _ -> true));
     }
 
     private BatchBytes keep(BatchBytes source, LongPredicate offsets) {

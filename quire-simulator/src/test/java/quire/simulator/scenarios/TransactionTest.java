@@ -262,6 +262,24 @@ class TransactionTest {
     }
 
     @Test
+    void aLateCopyOfACommittedBatchIsNotTakenForOneOfALaterAbortedTransaction() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        Attempt.Content paid = till.batch("paid", 0);
+        succeed(till.add(orders));
+        orders.produceUnableToGoBack(paid).awaitAcknowledged();
+        succeed(till.end(true));
+        succeed(till.add(orders));
+        for (int i = 0; i < 8; i++) {
+            orders.produceUnableToGoBack(till.batch("cancelled", i + 1)).awaitAcknowledged();
+            orders.produce("other").awaitAcknowledged();
+        }
+        succeed(till.end(false));
+        succeed(till.add(orders));
+
+        assertThat(orders.produceUnableToGoBack(paid).awaitOutcome()).isEqualTo(Outcome.INVALID_TRANSACTION_STATE);
+    }
+
+    @Test
     void aSequenceCannotBeReusedWithinATransaction() {
         TransactionalProducer till = start("till", Protocol.OLDER);
         succeed(till.write(orders, "ordered"));

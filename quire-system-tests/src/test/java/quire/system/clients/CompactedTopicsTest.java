@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import quire.model.entry.BatchBytes;
 import quire.system.Await;
 import quire.system.Clients;
 import quire.system.TestCluster;
@@ -125,6 +126,30 @@ class CompactedTopicsTest {
         }
 
         assertThat(storedBytes("narrow")).as("with a header for each message").isGreaterThan(20 * (600 + 61));
+    }
+
+    @Test
+    void aMessageOfExactlyTheLargestSizeIsCleanedAround() throws Exception {
+        var settings = new TreeMap<>(PROMPT);
+        settings.put("max.message.bytes", "" + BatchBytes.MAX_BYTES);
+        create(CLUSTER.admin(), "exact", settings);
+        Map<String, Object> large = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "max.request.size", 9 << 20);
+        try (var producer = new KafkaProducer<>(large, new StringSerializer(), new StringSerializer())) {
+            IntStream.range(0, 100).forEach(_ -> {
+                var _ = producer.send(new ProducerRecord<>("exact", "small", "old"));
+            });
+            producer.send(new ProducerRecord<>("exact", "big", "x".repeat(BatchBytes.MAX_BYTES - 77)))
+                    .get();
+            producer.send(new ProducerRecord<>("exact", "small", "new")).get();
+        }
+
+        try (var consumer = consumer(CLUSTER.bootstrap(), "exact")) {
+            Await.until(
+                    "the old values are gone",
+                    LIMIT,
+                    () -> readToEnd(consumer, 0).size() == 2);
+            assertThat(readToEnd(consumer, 50)).map(Message::offset).containsExactly(100L, 101L);
+        }
     }
 
     private static long storedBytes(String topic) throws Exception {
