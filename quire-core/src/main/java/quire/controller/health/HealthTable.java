@@ -45,7 +45,8 @@ public final class HealthTable {
     private final LongSupplier nanos;
     private final Map<Integer, NodeChart> charts = new HashMap<>();
     private final Map<Integer, Lateness> latenesses = new HashMap<>();
-    private final StalledLinks stalls = new StalledLinks();
+    private final TroubledLinks stalls = new TroubledLinks();
+    private final TroubledLinks fullLinks = new TroubledLinks();
     private final Readings readings = new Readings();
     private IntToDoubleFunction shares = _ -> 1;
     private List<JournalRow> swamped = List.of();
@@ -67,10 +68,7 @@ public final class HealthTable {
             vitals.stalledPeers().forEach(peer -> stalls.add(node.id(), peer));
             chartOf(node).noteLoad(vitals.carriedBytes());
             for (int peer : vitals.fullLinks()) {
-                chartOf(node).noteFullLink();
-                if (charts.get(peer) instanceof NodeChart theirs) {
-                    theirs.noteFullLink();
-                }
+                fullLinks.add(node.id(), peer);
             }
         }
     }
@@ -99,6 +97,7 @@ public final class HealthTable {
     /** @param topology as committed */
     public void tick(Topology topology) {
         stalls.tick();
+        fullLinks.tick();
         // It can't have seen who was silent during its own pause, which its own node has shared.
         boolean wasPaused = nanos.getAsLong() - tickNanos > 1000 * PAUSE_MICROS;
         tickNanos = nanos.getAsLong();
@@ -135,14 +134,28 @@ public final class HealthTable {
             if (!node.isRunning()) {
                 chartOf(node).forget();
             } else if (!signs.isEmpty()) {
+                List<NodeCondition> certain = new ArrayList<>(readings.faultsOf(node.id()));
+                if (hasNarrowLinks(node, topology)) {
+                    signs.put(NodeCondition.SLOW_ANSWERS, 1.0);
+                    certain.add(NodeCondition.SLOW_ANSWERS);
+                }
                 boolean isLate = readings.ratioAsFollower(node.id()) > Lateness.LATE;
-                chartOf(node).observe(signs, readings.faultsOf(node.id()), seconds, !isLate);
+                chartOf(node).observe(signs, certain, seconds, !isLate, fullLinks.touch(node.id()));
             }
             if (latenesses.get(node.id()) instanceof Lateness lateness) {
                 judgeLateness(node, lateness, held.getOrDefault(node.id(), List.of()));
             }
         }
         readings.beginSecond(topology);
+    }
+
+    /** Its links are full though it carries clearly less than most nodes do with room to spare. So its card is at fault, and not its load. */
+    private boolean hasNarrowLinks(NodeInfo node, Topology topology) {
+        if (!fullLinks.areFaultOf(node.id(), topology)) {
+            return false;
+        }
+        List<NodeInfo> running = topology.nodes().values().stream().filter(NodeInfo::isRunning).toList();
+        return 2 * running.stream().filter(other -> chartOf(node).carriesClearlyLessThan(chartOf(other))).count() > running.size();
     }
 
     private void judgeLateness(NodeInfo node, Lateness lateness, List<JournalRow> held) {

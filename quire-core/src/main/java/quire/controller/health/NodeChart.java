@@ -35,7 +35,6 @@ final class NodeChart {
     private double secondsSinceReturn = RELAPSE_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
     private long carriedBytes;
-    private boolean isOnFullLink;
     private boolean cameWithLoad;
 
     /** Bytes are counted as they are queued, so a second in which they only flow would look idle. */
@@ -72,26 +71,28 @@ final class NodeChart {
         lastCarried = carriedEver;
     }
 
-    void noteFullLink() {
-        isOnFullLink = true;
+    boolean carriesClearlyLessThan(NodeChart other) {
+        return ABOUT * recentRate() < other.recentRate();
     }
 
-    /** @param admitted what the node knows to be wrong with itself, which no load excuses */
-    void observe(Map<NodeCondition, Double> signs, List<NodeCondition> admitted, double seconds, boolean isOnTime) {
+    private double recentRate() {
+        return Arrays.stream(recentRates).sum() / RECENT_SECONDS;
+    }
+
+    /** @param certain the conditions whose signs no load excuses */
+    void observe(Map<NodeCondition, Double> signs, List<NodeCondition> certain, double seconds, boolean isOnTime, boolean isOnFullLink) {
         double rate = carriedBytes / seconds;
         carriedBytes = 0;
         latestRate = (latestRate + 1) % RECENT_SECONDS;
         recentRates[latestRate] = rate;
-        double recentRate = Arrays.stream(recentRates).sum() / RECENT_SECONDS;
         // Slowness that came with a tenant's load would follow that load to the next node. Balancing sees to it.
         // A load that has crept up to what a link carries is no more than was borne, but a link that has failed carries
         // less.
         double excusingRate = isOnFullLink ? borneRate / ABOUT : Math.max(LEAST_BULK, ABOUT * borneRate);
-        cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate) > excusingRate;
-        isOnFullLink = false;
+        cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate()) > excusingRate;
         for (NodeCondition each : NodeCondition.values()) {
             double sign =
-                    cameWithLoad && !admitted.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
+                    cameWithLoad && !certain.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
                             ? NO_NEWS
                             : signs.getOrDefault(each, NO_NEWS);
             evidence.put(each, Math.clamp(evidence.getOrDefault(each, 0.0) + sign, 0, ILL_SECONDS));

@@ -62,6 +62,18 @@ class SaturationTest {
     }
 
     @Test
+    void aNodeWhoseLinksAreFullThoughTheOthersCarryFarMoreIsDemoted() {
+        fillLinks(partitions);
+
+        for (int second = 0; second < 8; second++) {
+            cluster.nodes().stream().filter(node -> node != busy).forEach(node -> node.reportSentToClients(5 << 20));
+            cluster.runFor(ofSeconds(1));
+        }
+
+        assertThat(busy.condition()).isEqualTo(NodeCondition.SLOW_ANSWERS);
+    }
+
+    @Test
     void consumersOfFreshMessagesThatFillALinkChangeNoLeader() {
         cluster.network().limitLinksOf(busy, 30_000);
 

@@ -7,33 +7,37 @@ import quire.model.Ticks;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.Topology;
 
-/** The links on which nothing has lately got through, though the controller hears both ends, and whose fault that is. */
-final class StalledLinks {
+/** The links that have lately had one kind of trouble, though the controller hears both ends, and whose fault that is. */
+final class TroubledLinks {
     /** Connections that lose large packets fail in turn, and are made again. */
     private static final int MEMORY_TICKS = 3 * Ticks.PER_SECOND;
 
     /** After a node's silence, its links need a moment to show that they work. */
     private static final int WAKING_TICKS = 2 * Ticks.PER_SECOND;
 
-    private final Map<NodePair, Long> stalledUntil = new HashMap<>();
+    private final Map<NodePair, Long> troubledUntil = new HashMap<>();
     private final Map<Integer, Long> excusedUntil = new HashMap<>();
     private long tick;
 
     void tick() {
         tick++;
-        stalledUntil.values().removeIf(until -> until <= tick);
+        troubledUntil.values().removeIf(until -> until <= tick);
         excusedUntil.values().removeIf(until -> until <= tick);
     }
 
     void add(int node, int peer) {
         if (!excusedUntil.containsKey(node) && !excusedUntil.containsKey(peer)) {
-            stalledUntil.put(NodePair.between(node, peer), tick + MEMORY_TICKS);
+            troubledUntil.put(NodePair.between(node, peer), tick + MEMORY_TICKS);
         }
     }
 
     void excuse(int node) {
         excusedUntil.put(node, tick + WAKING_TICKS);
-        stalledUntil.keySet().removeIf(link -> link.touches(node));
+        troubledUntil.keySet().removeIf(link -> link.touches(node));
+    }
+
+    boolean touch(int node) {
+        return !peersOf(node).isEmpty();
     }
 
     /** It takes two witnesses that each have fewer such links. */
@@ -48,9 +52,9 @@ final class StalledLinks {
     }
 
     private List<Integer> peersOf(int node) {
-        return stalledUntil.isEmpty()
+        return troubledUntil.isEmpty()
                 ? List.of()
-                : stalledUntil.keySet().stream()
+                : troubledUntil.keySet().stream()
                         .filter(link -> link.touches(node))
                         .map(link -> link.otherThan(node))
                         .toList();
