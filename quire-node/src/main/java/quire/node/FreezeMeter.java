@@ -13,7 +13,8 @@ import quire.model.Ticks;
  * overload, which they must excuse. It measures only while the engine's ticks are late.
  */
 final class FreezeMeter {
-    private static final long LATE_SECOND_NANOS = 1_250_000_000;
+    private static final int SPAN_TICKS = Ticks.ofMillis(400);
+    private static final long LATE_SPAN_NANOS = 520_000_000;
     private static final long TRIAL_NANOS = 1_000_000_000;
     private static final long NAP_NANOS = 10_000_000;
     private static final double MOST_FROZEN_PART = 0.3;
@@ -22,7 +23,7 @@ final class FreezeMeter {
     private final DoubleSupplier trial;
 
     private long ticks;
-    private long secondStartNanos;
+    private long spanStartNanos;
     private volatile boolean isInTrial;
     private volatile boolean keepsFreezing;
 
@@ -33,11 +34,11 @@ final class FreezeMeter {
     }
 
     void tick(long nowNanos) {
-        if (ticks++ % Ticks.PER_SECOND != 0) {
+        if (ticks++ % SPAN_TICKS != 0) {
             return;
         }
-        boolean isLate = ticks > 1 && nowNanos - secondStartNanos > LATE_SECOND_NANOS;
-        secondStartNanos = nowNanos;
+        boolean isLate = ticks > 1 && nowNanos - spanStartNanos > LATE_SPAN_NANOS;
+        spanStartNanos = nowNanos;
         if (!isLate) {
             keepsFreezing = false;
         } else if (!isInTrial) {

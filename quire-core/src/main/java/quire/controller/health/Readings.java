@@ -47,6 +47,9 @@ final class Readings {
     /** A node that is short of CPU waits for it to hear a question, and again to answer. That is load, and no illness. */
     private static final double CPU_WAITS_PER_ANSWER = 2;
 
+    /** A node that says it keeps freezing has measured that for a second already, which is one of the four that a verdict takes. */
+    private static final double FROZEN_SIGN = 1.34;
+
     private static final int LEAST_SAMPLES = 3;
 
     private final Map<Integer, Delay> acknowledgements = new HashMap<>();
@@ -178,7 +181,7 @@ final class Readings {
             boolean isCommon = usual(others(latest, id, topology)
                             .mapToDouble(other -> other.faults().contains(fault) ? 1 : 0))
                     > 0;
-            signs.put(fault, isCommon && !node.isDemoted() ? -1.0 : 1.0);
+            signs.put(fault, isCommon && !node.isDemoted() ? -1.0 : fault == SLOW_ANSWERS ? FROZEN_SIGN : 1.0);
         }
         return signs;
     }
