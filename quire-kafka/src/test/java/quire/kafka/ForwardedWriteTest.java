@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.batch;
@@ -67,6 +68,32 @@ class ForwardedWriteTest {
     }
 
     @Test
+    void aProducerThatFindsTheNewLeaderDoesNotOvertakeWhatIsStillBeingForwarded() throws IOException {
+        newLeader.broker.addNode(OTHER_NODE, oldLeader.port);
+        var hasAskedOldLeader = new CompletableFuture<Void>();
+        newLeader.broker.otherFrontEnd = question -> {
+            hasAskedOldLeader.complete(null);
+            return oldLeader.broker.ownFrontEnd.apply(question);
+        };
+        var questions = new AtomicInteger();
+        oldLeader.broker.otherFrontEnd = question -> {
+            // Both servers take themselves for the same node.
+            ByteBuffer.wrap(question).putInt(Integer.BYTES, OTHER_NODE);
+            return questions.incrementAndGet() == 1
+                    ? newLeader.broker.ownFrontEnd.apply(question)
+                    : hasAskedOldLeader.thenCompose(_ -> newLeader.broker.ownFrontEnd.apply(question));
+        };
+        MESSAGES.subList(0, 100).forEach(this::send);
+        await("the second round is on its way", () -> questions.get() == 2);
+
+        try (var refreshed = new RawClient(newLeader.port)) {
+            MESSAGES.stream().skip(100).forEach(text -> send(refreshed, text));
+
+            assertThat(storedOnceAllIsServed()).isEqualTo(MESSAGES);
+        }
+    }
+
+    @Test
     void theConnectionClosesIfTheNewLeaderTakesNothing() {
         oldLeader.broker.otherFrontEnd = _ -> declined();
 
@@ -90,7 +117,11 @@ class ForwardedWriteTest {
     }
 
     private void send(String text) {
-        producer.send(produce(ALARMS, 0, batch(text)).setAcks((short) 0), PRODUCE_BY_NAME);
+        send(producer, text);
+    }
+
+    private static void send(RawClient client, String text) {
+        client.send(produce(ALARMS, 0, batch(text)).setAcks((short) 0), PRODUCE_BY_NAME);
     }
 
     private List<String> storedOnceAllIsServed() throws IOException {

@@ -295,6 +295,11 @@ public final class PartitionLocator {
                 oldLeaders.whenAnswered(source, topic.number()));
     }
 
+    /** See {@link OldLeaders#whenAnswered}. */
+    public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, Topic topic) {
+        return CompletableFuture.allOf(nodes.stream().map(node -> oldLeaders.whenAnswered(node, topic.number())).toArray(CompletableFuture<?>[]::new));
+    }
+
     private boolean isElectedTo(int journal) {
         return topology().journal(journal).leader() == broker.nodeId() && !broker.hasStoodDown(journal);
     }

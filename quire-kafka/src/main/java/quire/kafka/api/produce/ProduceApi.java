@@ -28,18 +28,17 @@ public final class ProduceApi implements Endpoint {
     private final PartitionLocator directory;
     private final ProducerSession session;
 
-    private ProduceApi(PartitionLocator directory, Resends.Room room, GatedWriters gated) {
+    private ProduceApi(PartitionLocator directory, Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
         this.directory = directory;
-        session = new ProducerSession(room, gated);
+        session = new ProducerSession(room, gated, forwarded);
     }
 
     public static ApiSpec spec(PartitionLocator directory) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
         var gated = new GatedWriters();
         directory.broker().answerWith(OldLeaders.KIND, gated::answer);
-        directory
-                .broker()
-                .answerWith(WriteForwarder.KIND, question -> WriteForwarder.answer(directory.broker(), question));
+        var forwarded = new ForwardedWrites(directory.broker());
+        directory.broker().answerWith(WriteForwarder.KIND, forwarded::answer);
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")
@@ -47,7 +46,7 @@ public final class ProduceApi implements Endpoint {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
                 (_, caller) -> new ProduceApi(
-                        directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated));
+                        directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated, forwarded));
     }
 
     @Override

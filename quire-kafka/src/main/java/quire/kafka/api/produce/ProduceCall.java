@@ -217,10 +217,26 @@ final class ProduceCall {
                 exchange.loop().execute(() -> appendAll(synced));
             });
             return false;
+        } else if (mayBeForwarded(batch) && awaitsForwarders(write, topic, synced)) {
+            return false;
         } else {
             append(write, batch, topic, rules);
         }
         return true;
+    }
+
+    /** A client that has just refreshed its metadata must not overtake what the old leader is still forwarding. */
+    private boolean awaitsForwarders(PartitionWrite write, Topic topic, @Nullable Boolean synced) {
+        Route route = directory.catalog().routeOf(topic, write.partition.index());
+        JournalRow row = directory.topology().journal(route.journal());
+        List<Integer> forwarders = row.leader() == directory.broker().nodeId()
+                ? session.takeForwardersToAwait(topic, route.partitionId(), route.clientEpoch(row.epoch()))
+                : List.of();
+        if (!forwarders.isEmpty()) {
+            holdOthersBack();
+            directory.whenNodesHaveAnswered(forwarders, topic).thenRunAsync(() -> appendAll(synced), exchange.loop());
+        }
+        return !forwarders.isEmpty();
     }
 
     private boolean mayUseTransactionalId() {
@@ -262,6 +278,7 @@ final class ProduceCall {
                     wantsReply,
                     transaction);
             if (mayBeForwarded(batch)) {
+                session.noteGatedWrite(exchange, topic.number());
                 session.forwarder(directory.broker(), exchange)
                         .produce(topic, write.partition.index(), batch, retry, write);
             } else {

@@ -1,5 +1,8 @@
 package quire.kafka.api.produce;
 
+import quire.model.metadata.Topic;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -15,11 +18,17 @@ import quire.kafka.net.RequestBacklog;
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {
     private static final int MAX_GATED_TOPICS = 1024;
+    private static final int MAX_AWAITED_PARTITIONS = 1024;
 
     final Resends<PartitionRef> resends;
     final RetryGate gate = new RetryGate(System::nanoTime);
 
     private final GatedWriters gated;
+    private final ForwardedWrites forwarded;
+
+    /** By partition, the leader epoch in which this connection has waited for forwarders. */
+    private final Long2IntLinkedOpenHashMap awaitedEpochs = new Long2IntLinkedOpenHashMap(0);
+
     private final LongLinkedOpenHashSet gatedTopics = new LongLinkedOpenHashSet(0);
     private @Nullable RequestBacklog backlog;
     private @Nullable ProducerConnection connection;
@@ -27,7 +36,8 @@ final class ProducerSession {
     private int unanswered;
     private boolean overlaps;
 
-    ProducerSession(Resends.Room room, GatedWriters gated) {
+    ProducerSession(Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
+        this.forwarded = forwarded;
         resends = new Resends<>(System::nanoTime, room);
         this.gated = gated;
     }
@@ -76,6 +86,19 @@ final class ProducerSession {
             forwarder = new WriteForwarder(broker, exchange.loop());
         }
         return forwarder;
+    }
+
+    /** The nodes that may still hold what this client sent before it found the partition here. Each partition gives them once. */
+    List<Integer> takeForwardersToAwait(Topic topic, long partitionId, int leaderEpoch) {
+        List<Integer> forwarders = forwarded.forwardersOf(topic.number());
+        if (forwarders.isEmpty() || awaitedEpochs.getOrDefault(partitionId, Broker.NO_EPOCH) == leaderEpoch) {
+            return List.of();
+        }
+        awaitedEpochs.putAndMoveToLast(partitionId, leaderEpoch);
+        if (awaitedEpochs.size() > MAX_AWAITED_PARTITIONS) {
+            awaitedEpochs.removeFirstInt();
+        }
+        return forwarders;
     }
 
     /** A close waits for every answer, since the client would send a stored batch again if it missed one. */

@@ -43,9 +43,6 @@ final class WriteForwarder {
     /** A node declines until its metadata has caught up. */
     private static final int RETRY_MILLIS = 30;
 
-    private static final RetryContext FORWARDED =
-            new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 30_000, null, false);
-
     private static final AppendResult DELIVERED = new AppendResult(Outcome.OK, -1, -1);
 
     record Write(long topic, int partition, BatchBytes batch) {
@@ -111,7 +108,7 @@ final class WriteForwarder {
     }
 
     /** One that was given an offset may yet be committed by the next leader. */
-    private static boolean wasTurnedAway(BatchBytes batch, AppendResult result) {
+    static boolean wasTurnedAway(BatchBytes batch, AppendResult result) {
         return result.outcome() == Outcome.NOT_LEADER && batch.baseOffset() < 0;
     }
 
@@ -143,7 +140,7 @@ final class WriteForwarder {
 
     private CompletableFuture<Void> ask(int leader, List<Pending> some) {
         byte[] question = new ByteWriter()
-                .int32(KIND)
+                .int32(KIND).int32(broker.nodeId())
                 .list(some, (one, out) -> one.write.write(out))
                 .toArray();
         return broker.askFrontEnd(leader, question)
@@ -171,32 +168,5 @@ final class WriteForwarder {
         waiting.clear();
         round.forEach(one -> one.done.accept(AppendResult.refused(Outcome.NOT_LEADER)));
         round.clear();
-    }
-
-    /** The leader's side. It tells of each write whether it has had its chance here. */
-    static CompletableFuture<byte[]> answer(Broker broker, ByteReader question) {
-        List<CompletableFuture<Boolean>> delivered = question.list(Write::read).stream()
-                .map(write -> deliver(broker, write))
-                .toList();
-        return CompletableFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> {
-                    var out = new ByteWriter();
-                    delivered.forEach(one -> out.bool(one.join()));
-                    return out.toArray();
-                });
-    }
-
-    private static CompletableFuture<Boolean> deliver(Broker broker, Write write) {
-        if (!(broker.cluster().catalog().topic(write.topic()) instanceof Topic topic)) {
-            return completedFuture(false);
-        }
-        var delivered = new CompletableFuture<Boolean>();
-        broker.produce(
-                topic,
-                write.partition(),
-                write.batch(),
-                FORWARDED,
-                result -> delivered.complete(!wasTurnedAway(write.batch(), result)));
-        return delivered;
     }
 }
