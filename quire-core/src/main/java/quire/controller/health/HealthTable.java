@@ -65,7 +65,8 @@ public final class HealthTable {
         if (node.isRunning()) {
             readings.add(node.id(), report, vitals);
             latenesses.computeIfAbsent(node.id(), id -> new Lateness(id, report.relief()));
-            vitals.stalledPeers().forEach(peer -> stalls.add(node.id(), peer));
+            // The answer may be waiting behind the peer's own entries.
+            vitals.stalledPeers().stream().filter(peer -> !fullLinks.include(node.id(), peer)).forEach(peer -> stalls.add(node.id(), peer));
             chartOf(node).noteLoad(vitals.carriedBytes());
             for (int peer : vitals.fullLinks()) {
                 fullLinks.add(node.id(), peer);

@@ -36,6 +36,10 @@ final class TroubledLinks {
         troubledUntil.keySet().removeIf(link -> link.touches(node));
     }
 
+    boolean include(int node, int peer) {
+        return troubledUntil.containsKey(NodePair.between(node, peer));
+    }
+
     boolean touch(int node) {
         return !peersOf(node).isEmpty();
     }
