@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.batch;
@@ -10,6 +9,7 @@ import static quire.kafka.Requests.values;
 import static quire.kafka.TestServer.await;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;

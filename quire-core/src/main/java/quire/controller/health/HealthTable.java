@@ -66,7 +66,9 @@ public final class HealthTable {
             readings.add(node.id(), report, vitals);
             latenesses.computeIfAbsent(node.id(), id -> new Lateness(id, report.relief()));
             // The answer may be waiting behind the peer's own entries.
-            vitals.stalledPeers().stream().filter(peer -> !fullLinks.include(node.id(), peer)).forEach(peer -> stalls.add(node.id(), peer));
+            vitals.stalledPeers().stream()
+                    .filter(peer -> !fullLinks.include(node.id(), peer))
+                    .forEach(peer -> stalls.add(node.id(), peer));
             chartOf(node).noteLoad(vitals.carriedBytes());
             for (int peer : vitals.fullLinks()) {
                 fullLinks.add(node.id(), peer);
@@ -136,12 +138,15 @@ public final class HealthTable {
                 chartOf(node).forget();
             } else if (!signs.isEmpty()) {
                 List<NodeCondition> certain = new ArrayList<>(readings.faultsOf(node.id()));
-                if (hasNarrowLinks(node, topology)) {
+                boolean isOnFullLink = fullLinks.touch(node.id());
+                // If most nodes carry more with room to spare, its card is at fault, and not its load.
+                boolean isNarrow = isOnFullLink && carriesLessThanMost(node, topology);
+                if (isNarrow && fullLinks.areFaultOf(node.id(), topology)) {
                     signs.put(NodeCondition.SLOW_ANSWERS, 1.0);
                     certain.add(NodeCondition.SLOW_ANSWERS);
                 }
                 boolean isLate = readings.ratioAsFollower(node.id()) > Lateness.LATE;
-                chartOf(node).observe(signs, certain, seconds, !isLate, fullLinks.touch(node.id()));
+                chartOf(node).observe(signs, certain, seconds, !isLate, isOnFullLink && !isNarrow);
             }
             if (latenesses.get(node.id()) instanceof Lateness lateness) {
                 judgeLateness(node, lateness, held.getOrDefault(node.id(), List.of()));
@@ -150,13 +155,14 @@ public final class HealthTable {
         readings.beginSecond(topology);
     }
 
-    /** Its links are full though it carries clearly less than most nodes do with room to spare. So its card is at fault, and not its load. */
-    private boolean hasNarrowLinks(NodeInfo node, Topology topology) {
-        if (!fullLinks.areFaultOf(node.id(), topology)) {
-            return false;
-        }
-        List<NodeInfo> running = topology.nodes().values().stream().filter(NodeInfo::isRunning).toList();
-        return 2 * running.stream().filter(other -> chartOf(node).carriesClearlyLessThan(chartOf(other))).count() > running.size();
+    private boolean carriesLessThanMost(NodeInfo node, Topology topology) {
+        List<NodeInfo> running =
+                topology.nodes().values().stream().filter(NodeInfo::isRunning).toList();
+        return 2
+                        * running.stream()
+                                .filter(other -> chartOf(node).carriesClearlyLessThan(chartOf(other)))
+                                .count()
+                > running.size();
     }
 
     private void judgeLateness(NodeInfo node, Lateness lateness, List<JournalRow> held) {

@@ -26,6 +26,10 @@ final class NodeChart {
     private static final double LEAST_BULK = 1 << 20;
 
     private static final double ABOUT = 1.25;
+
+    /** A leader on a full link commits twice as much while one follower is out of sync, and may have been seen so. */
+    private static final double FAR_LESS = 4;
+
     private static final double SMOOTHING = 0.15;
 
     private final Map<NodeCondition, Double> evidence = new EnumMap<>(NodeCondition.class);
@@ -80,7 +84,12 @@ final class NodeChart {
     }
 
     /** @param certain the conditions whose signs no load excuses */
-    void observe(Map<NodeCondition, Double> signs, List<NodeCondition> certain, double seconds, boolean isOnTime, boolean isOnFullLink) {
+    void observe(
+            Map<NodeCondition, Double> signs,
+            List<NodeCondition> certain,
+            double seconds,
+            boolean isOnTime,
+            boolean isOnFullLink) {
         double rate = carriedBytes / seconds;
         carriedBytes = 0;
         latestRate = (latestRate + 1) % RECENT_SECONDS;
@@ -88,7 +97,7 @@ final class NodeChart {
         // Slowness that came with a tenant's load would follow that load to the next node. Balancing sees to it.
         // A load that has crept up to what a link carries is no more than was borne, but a link that has failed carries
         // less.
-        double excusingRate = isOnFullLink ? borneRate / ABOUT : Math.max(LEAST_BULK, ABOUT * borneRate);
+        double excusingRate = isOnFullLink ? borneRate / FAR_LESS : Math.max(LEAST_BULK, ABOUT * borneRate);
         cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate()) > excusingRate;
         for (NodeCondition each : NodeCondition.values()) {
             double sign =

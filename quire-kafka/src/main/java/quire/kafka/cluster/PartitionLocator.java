@@ -297,7 +297,9 @@ public final class PartitionLocator {
 
     /** See {@link OldLeaders#whenAnswered}. */
     public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, Topic topic) {
-        return CompletableFuture.allOf(nodes.stream().map(node -> oldLeaders.whenAnswered(node, topic.number())).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(nodes.stream()
+                .map(node -> oldLeaders.whenAnswered(node, topic.number()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private boolean isElectedTo(int journal) {

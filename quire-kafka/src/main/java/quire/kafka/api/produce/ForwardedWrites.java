@@ -1,9 +1,7 @@
 package quire.kafka.api.produce;
 
-import quire.model.codec.ByteWriter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -14,6 +12,7 @@ import quire.broker.RetryContext;
 import quire.kafka.api.produce.WriteForwarder.Write;
 import quire.model.RetryStyle;
 import quire.model.codec.ByteReader;
+import quire.model.codec.ByteWriter;
 import quire.model.metadata.Topic;
 
 /** Appends what other nodes' {@link WriteForwarder}s bring, and knows which may have more on its way. Any thread may call it. */
@@ -40,12 +39,15 @@ final class ForwardedWrites {
     /** Tells of each write whether it has had its chance here. */
     CompletableFuture<byte[]> answer(ByteReader question) {
         int from = question.int32();
-        List<CompletableFuture<Boolean>> delivered = question.list(Write::read).stream().map(write -> deliver(from, write)).toList();
-        return CompletableFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
-            var out = new ByteWriter();
-            delivered.forEach(one -> out.bool(one.join()));
-            return out.toArray();
-        });
+        List<CompletableFuture<Boolean>> delivered = question.list(Write::read).stream()
+                .map(write -> deliver(from, write))
+                .toList();
+        return CompletableFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    var out = new ByteWriter();
+                    delivered.forEach(one -> out.bool(one.join()));
+                    return out.toArray();
+                });
     }
 
     private CompletableFuture<Boolean> deliver(int from, Write write) {
@@ -55,7 +57,11 @@ final class ForwardedWrites {
         note(new Source(from, write.topic()));
         var delivered = new CompletableFuture<Boolean>();
         broker.produce(
-                topic, write.partition(), write.batch(), FORWARDED, result -> delivered.complete(!WriteForwarder.wasTurnedAway(write.batch(), result)));
+                topic,
+                write.partition(),
+                write.batch(),
+                FORWARDED,
+                result -> delivered.complete(!WriteForwarder.wasTurnedAway(write.batch(), result)));
         return delivered;
     }
 
@@ -66,7 +72,9 @@ final class ForwardedWrites {
 
     private synchronized List<Integer> recentForwardersOf(long topic) {
         forgetOld();
-        return broker.cluster().topology().nodes().keySet().stream().filter(node -> heardNanos.containsKey(new Source(node, topic))).toList();
+        return broker.cluster().topology().nodes().keySet().stream()
+                .filter(node -> heardNanos.containsKey(new Source(node, topic)))
+                .toList();
     }
 
     private synchronized void note(Source source) {
@@ -75,7 +83,8 @@ final class ForwardedWrites {
     }
 
     private void forgetOld() {
-        while (!heardNanos.isEmpty() && System.nanoTime() - heardNanos.firstEntry().getValue() > RECENT_NANOS) {
+        while (!heardNanos.isEmpty()
+                && System.nanoTime() - heardNanos.firstEntry().getValue() > RECENT_NANOS) {
             heardNanos.pollFirstEntry();
         }
         isAnyRecent = !heardNanos.isEmpty();

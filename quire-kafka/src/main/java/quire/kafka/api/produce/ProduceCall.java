@@ -3,6 +3,7 @@ package quire.kafka.api.produce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -40,6 +41,9 @@ import quire.model.metadata.Topic;
  * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
+    /** A client's own kernel can keep its last bytes until the old leader's has acknowledged the earlier ones, which takes up to 200 ms. */
+    private static final Executor AFTER_NAGLES_DELAY = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+
     private static final int ORIGINAL_WAIT_MILLIS = 2000;
     private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
@@ -234,7 +238,9 @@ final class ProduceCall {
                 : List.of();
         if (!forwarders.isEmpty()) {
             holdOthersBack();
-            directory.whenNodesHaveAnswered(forwarders, topic).thenRunAsync(() -> appendAll(synced), exchange.loop());
+            var _ = CompletableFuture.completedFuture(forwarders)
+                    .thenComposeAsync(nodes -> directory.whenNodesHaveAnswered(nodes, topic), AFTER_NAGLES_DELAY)
+                    .thenRunAsync(() -> appendAll(synced), exchange.loop());
         }
         return !forwarders.isEmpty();
     }

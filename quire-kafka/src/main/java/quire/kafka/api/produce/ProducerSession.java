@@ -1,9 +1,8 @@
 package quire.kafka.api.produce;
 
-import quire.model.metadata.Topic;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.ProducerConnection;
@@ -14,6 +13,7 @@ import quire.kafka.compat.ClientProfile;
 import quire.kafka.compat.RetryGate;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.RequestBacklog;
+import quire.model.metadata.Topic;
 
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {

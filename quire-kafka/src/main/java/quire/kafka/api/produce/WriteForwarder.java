@@ -1,6 +1,5 @@
 package quire.kafka.api.produce;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -16,7 +15,6 @@ import quire.broker.Broker;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
 import quire.model.Outcome;
-import quire.model.RetryStyle;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
@@ -140,7 +138,8 @@ final class WriteForwarder {
 
     private CompletableFuture<Void> ask(int leader, List<Pending> some) {
         byte[] question = new ByteWriter()
-                .int32(KIND).int32(broker.nodeId())
+                .int32(KIND)
+                .int32(broker.nodeId())
                 .list(some, (one, out) -> one.write.write(out))
                 .toArray();
         return broker.askFrontEnd(leader, question)
