@@ -383,7 +383,12 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     @Override
     public void saveControllers(List<Controllers.Seat> controllers) {
-        controllersFile.keep(controllers, maintenance);
+        controllersFile.keep(controllers, engine.cluster().topology().nodes().size(), maintenance);
+    }
+
+    @Override
+    public int nodeCount() {
+        return controllersFile.nodeCount();
     }
 
     @Override

@@ -1,9 +1,11 @@
 package quire.peer;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ public final class ClusterDiscovery {
     private final List<Seat> seeds;
     private final Map<Seat, Greeting> answers = new HashMap<>();
     private final Map<Integer, Greeting> callers = new HashMap<>();
+    private final Set<Integer> emptyCallers = new HashSet<>();
 
     ClusterDiscovery(int self, Map<Integer, Address> seeds) {
         this.self = self;
@@ -42,7 +45,11 @@ public final class ClusterDiscovery {
     }
 
     synchronized void calledBy(Greeting greeting) {
-        callers.put(greeting.from().node(), greeting);
+        if (greeting.clusterId() == 0) {
+            emptyCallers.add(greeting.from().node());
+        } else {
+            callers.put(greeting.from().node(), greeting);
+        }
     }
 
     /** The other seeds, and whomever a greeting has named as a controller. */
@@ -99,7 +106,8 @@ public final class ClusterDiscovery {
 
     /**
      * For each calling cluster that may not have lost its metadata, the controllers that may still hold it. It is known to be lost only
-     * once most of its controllers have answered without it, and none with it.
+     * once most of its controllers have answered without it, and none with it. The list is empty where the controllers may
+     * have changed, to nodes that are silent.
      */
     synchronized Map<Long, List<Seat>> controllersElsewhere() {
         Map<Long, List<Seat>> byCluster = new TreeMap<>();
@@ -113,9 +121,23 @@ public final class ClusterDiscovery {
             // The seeds' voters wait for each other anyway.
             if (!isLost && !seeds.containsAll(left)) {
                 byCluster.put(clusterId, left);
+            } else if (mayHaveASilentQuorum(caller)) {
+                byCluster.putIfAbsent(clusterId, List.of());
             }
         }
         return byCluster;
+    }
+
+    /** The caller may have been away while the controllers changed. Any two nodes could then be a quorum. */
+    private boolean mayHaveASilentQuorum(Greeting caller) {
+        Stream<Integer> members = callers.values().stream()
+                .filter(other -> other.clusterId() == caller.clusterId())
+                .map(other -> other.from().node());
+        long accountedFor = Stream.of(seeds.stream().map(Seat::node), emptyCallers.stream(), members)
+                .flatMap(ids -> ids)
+                .distinct()
+                .count();
+        return caller.nodeCount() == 0 || caller.nodeCount() - accountedFor >= 2;
     }
 
     /** A seed that the cluster calls stands for a silent controller of its id, whose machine it has replaced. */

@@ -26,6 +26,7 @@ import quire.model.metadata.Member;
  *    .    8 expectedCluster
  *    .    1 missesAddressee
  *    .    . missedBy       count, then each cluster's id
+ *    .    4 nodeCount
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
@@ -34,6 +35,7 @@ import quire.model.metadata.Member;
  * @param expectedCluster the one that its disk belongs to or is to join; 0 if it doesn't know yet, or wants only a greeting
  * @param missesAddressee whether the sender's metadata lists node {@code to} as down
  * @param missedBy for a sender that names no cluster, those that miss it: see {@link ClusterDiscovery}
+ * @param nodeCount in the sender's cluster, as it last knew it; 0 if it doesn't
  */
 record Greeting(
         long clusterId,
@@ -44,7 +46,8 @@ record Greeting(
         List<Controllers.Seat> controllers,
         long expectedCluster,
         boolean missesAddressee,
-        List<Long> missedBy) {
+        List<Long> missedBy,
+        int nodeCount) {
     /** Earlier versions name only their disk's cluster, and talk to anybody while that is none. */
     private static final long UNSAID = -1;
 
@@ -57,7 +60,7 @@ record Greeting(
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
-        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of());
+        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of(), 0);
     }
 
     void write(ByteWriter out) {
@@ -71,6 +74,7 @@ record Greeting(
                 .struct(address, Address::write);
         out.structs(controllers, Controllers.Seat::write);
         out.int64(expectedCluster).bool(missesAddressee).list(missedBy, (cluster, o) -> o.int64(cluster));
+        out.int32(nodeCount);
     }
 
     static Greeting read(ByteReader in) {
@@ -95,7 +99,8 @@ record Greeting(
                 in.isAtEnd() ? List.of() : in.structs(Controllers.Seat::read),
                 in.isAtEnd() ? UNSAID : in.int64(),
                 !in.isAtEnd() && in.bool(),
-                in.isAtEnd() ? List.of() : in.list(ByteReader::int64));
+                in.isAtEnd() ? List.of() : in.list(ByteReader::int64),
+                in.isAtEnd() ? 0 : in.int32());
     }
 
     /** 0 if it names none. */

@@ -72,6 +72,11 @@ public final class PeerLinks implements Network {
             return List.of();
         }
 
+        /** In the cluster, as this node last knew it; 0 if it doesn't. */
+        default int nodeCount() {
+            return 0;
+        }
+
         /** That of this node's voter, which learns it from the other voters; 0 if it has none. */
         default long votersClusterId() {
             return 0;
@@ -415,7 +420,8 @@ public final class PeerLinks implements Network {
                 controllers(),
                 expectedCluster,
                 topology.node(to) instanceof NodeInfo known && !known.isRunning(),
-                expectedCluster == 0 ? discovery.clustersThatMissThisNode() : List.of());
+                expectedCluster == 0 ? discovery.clustersThatMissThisNode() : List.of(),
+                receiver.nodeCount());
         if (greeting.clusterId() == 0) {
             provisional.add(channel);
             channel.closeFuture().addListener(_ -> provisional.remove(channel));
@@ -435,10 +441,12 @@ public final class PeerLinks implements Network {
         if (dialled == null) {
             UnauthenticatedConnection.on(channel).recognise();
             greet(channel, from, greeting.lane(), announceCluster());
-            if (greeting.clusterId() != 0 && greeting.to() == self.node()) {
+            if (greeting.to() == self.node()) {
                 discovery.calledBy(greeting);
                 reviewDiscovery();
-                receiver.calledBy(from, greeting.clusterId());
+                if (greeting.clusterId() != 0) {
+                    receiver.calledBy(from, greeting.clusterId());
+                }
             }
         }
         if (dialled != null && greeting.isForeignTo(receiver.clusterId())) {

@@ -48,6 +48,24 @@ class SeedsTest {
     }
 
     @Test
+    void aBrokerThatMissedAChangeOfControllersLetsNoEmptySeedsTakeOver() {
+        cluster.node(6).terminate();
+        cluster.quire("controller", "set", "1,4,5").checked();
+        cluster.node(4).pause();
+        cluster.node(5).pause();
+
+        returnEmpty(1, 2, 3);
+
+        cluster.controllerNodes().forEach(seed -> awaitReason(seed, "among its nodes that haven't called"));
+        assertThat(cluster.quire("controller", "accept-loss", "--yes").err())
+                .contains("has controllers elsewhere")
+                .doesNotContain("--cluster-id");
+        cluster.node(4).resume();
+        cluster.node(5).resume();
+        awaitTheTopicAt(1, 2, 3);
+    }
+
+    @Test
     void twoSeedsThatAreReplacedAtNewAddressesRejoinThroughTheThird() {
         setControllers("1,4,5");
         cluster.node(2).moveTo(cluster.sparePort());

@@ -11,42 +11,52 @@ import quire.model.codec.ByteWriter;
 import quire.model.metadata.Controllers;
 import quire.quorum.disk.ChecksummedFile;
 
-/** The controllers as a node last knew them, for the time before it has metadata. It is only a hint, so a bad file is passed over. */
+/** The controllers and the number of nodes as a node last knew them, for the time before it has metadata. It is only a hint, so a bad file is passed over. */
 public final class KnownControllersFile {
     static final String NAME = "controllers.known";
     private static final Logger LOG = LoggerFactory.getLogger(KnownControllersFile.class);
 
     private final Path file;
-    private volatile List<Controllers.Seat> known;
+    private volatile Known known;
+
+    /** @param nodes 0 if an earlier release wrote the file */
+    private record Known(List<Controllers.Seat> voters, int nodes) {}
 
     public KnownControllersFile(Path data) {
         file = data.resolve(NAME);
         known = read(file);
     }
 
-    private static List<Controllers.Seat> read(Path file) {
+    private static Known read(Path file) {
         try {
             return ChecksummedFile.read(file)
-                    .map(bytes -> new ByteReader(bytes).structs(Controllers.Seat::read))
-                    .orElse(List.of());
+                    .map(ByteReader::new)
+                    .map(in -> new Known(in.structs(Controllers.Seat::read), in.isAtEnd() ? 0 : in.int32()))
+                    .orElse(new Known(List.of(), 0));
         } catch (IOException _) {
-            return List.of();
+            return new Known(List.of(), 0);
         }
     }
 
     public List<Controllers.Seat> known() {
-        return known;
+        return known.voters();
     }
 
-    public void keep(List<Controllers.Seat> voters, Executor disk) {
-        if (!voters.isEmpty() && !voters.equals(known)) {
-            known = voters;
+    public int nodeCount() {
+        return known.nodes();
+    }
+
+    public void keep(List<Controllers.Seat> voters, int nodes, Executor disk) {
+        var now = new Known(voters, nodes);
+        if (!voters.isEmpty() && !now.equals(known)) {
+            known = now;
             disk.execute(() -> {
                 try {
                     ChecksummedFile.write(
                             file,
                             new ByteWriter()
                                     .structs(voters, Controllers.Seat::write)
+                                    .int32(nodes)
                                     .toArray());
                 } catch (IOException e) {
                     LOG.warn("Could not save the controllers in {}: {}", file, e.toString());

@@ -70,10 +70,12 @@ public final class WaitingReason {
 
     private static String elsewhere(KnownClusterMembers callers, VoterSurvey survey) {
         return callers.controllersElsewhereWith(survey).values().stream()
-                .map(seats -> seats.stream()
-                        .map(seat -> seat.node() + "@" + seat.address())
-                        .collect(Collectors.joining(
-                                ", ", "a cluster that calls here may still have controllers at ", "")))
+                .map(seats -> seats.isEmpty()
+                        ? "a cluster that calls here may have controllers among its nodes that haven't called"
+                        : seats.stream()
+                                .map(seat -> seat.node() + "@" + seat.address())
+                                .collect(Collectors.joining(
+                                        ", ", "a cluster that calls here may still have controllers at ", "")))
                 .collect(Collectors.joining(", and "));
     }
 
