@@ -11,4 +11,6 @@
 
 **Cost.** Nobody remembers where a deleted topic was. So while any journal has no leader, deleting a topic that doesn't exist times out.
 
-**Test.** `ConfirmedDeletionTest.aRepeatedDeletionDoesNotSayNoSuchTopic…`.
+The first form of the fix answered "deleted" for a topic that had never existed: the real controller says OK where the tests' broker says "not found". `AuditTrailTest` now shows that.
+
+**Tests.** `AdminTest.aDeletionSaysNoSuchTopicOnlyOnce…`, and the repeated deletion of a tenant in `ConfirmedDeletionTest`.

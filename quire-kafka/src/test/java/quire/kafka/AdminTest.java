@@ -26,6 +26,9 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,20 @@ class AdminTest {
         admin.deleteTopics(TopicCollection.ofTopicIds(List.of(id))).all().get();
         assertThat(admin.listTopics().names().get()).isEmpty();
         assertRefused(admin.deleteTopics(List.of(ORDERS)).all(), Errors.UNKNOWN_TOPIC_OR_PARTITION, "");
+    }
+
+    @Test
+    void aDeletionSaysNoSuchTopicOnlyOnceTheBrokerHasConfirmedThatTheLeadersKnow() {
+        node.broker.isOvertaken = _ -> true;
+        var request = new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setName(ORDERS)));
+
+        try (RawClient client = new RawClient(node.port)) {
+            assertThat(client.call(request, DeleteTopicsResponseData.class)
+                            .responses()
+                            .find(ORDERS)
+                            .errorCode())
+                    .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        }
     }
 
     @Test

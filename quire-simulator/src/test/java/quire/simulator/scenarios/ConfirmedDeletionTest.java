@@ -85,19 +85,6 @@ class ConfirmedDeletionTest extends OneJournalStory {
     }
 
     @Test
-    void aRepeatedDeletionDoesNotSayNoSuchTopicWhileItsJournalMayStillServe() {
-        cutOffTheJournal();
-        var first = startDeletingOrders();
-        cluster.runFor(ofSeconds(11));
-        cluster.await(first);
-
-        var repeat = startDeletingOrders();
-        cluster.runFor(ofSeconds(11));
-
-        assertThat(cluster.await(repeat)).containsExactly(AdminResult.UNHEARD);
-    }
-
-    @Test
     void aJournalWithoutALeaderHoldsUpNoOtherTopicsDeletion() {
         var other = cluster.createPartitionOn("other", Map.of(), cluster.nodes().subList(0, 3));
         cutOffTheJournal();
@@ -204,6 +191,10 @@ class ConfirmedDeletionTest extends OneJournalStory {
 
         assertThat(cluster.await(acme)).containsExactly(AdminResult.UNHEARD);
         assertThat(cluster.await(shop)).allMatch(AdminResult::isOk);
+
+        var repeat = broker.administer(List.of(new TenantCommand.Delete("acme", true)), 10_000);
+        cluster.runFor(ofSeconds(11));
+        assertThat(cluster.await(repeat)).containsExactly(AdminResult.UNHEARD);
     }
 
     private SimulatedNode aVoterThatIsNotActive() {
