@@ -98,7 +98,7 @@ final class NodeChart {
         // A load that has crept up to what a link carries is no more than was borne, but a link that has failed carries
         // less.
         double excusingRate = isOnFullLink ? borneRate / FAR_LESS : Math.max(LEAST_BULK, ABOUT * borneRate);
-        cameWithLoad = borneRate >= 0 && Math.max(rate, recentRate()) > excusingRate;
+        cameWithLoad = (borneRate >= 0 || isOnFullLink) && Math.max(rate, recentRate()) > excusingRate;
         for (NodeCondition each : NodeCondition.values()) {
             double sign =
                     cameWithLoad && !certain.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
