@@ -13,4 +13,4 @@
 
 The first form of the fix answered "deleted" for a topic that had never existed: the real controller says OK where the tests' broker says "not found". `AuditTrailTest` now shows that.
 
-**Tests.** `AdminTest.aDeletionSaysNoSuchTopicOnlyOnce…`, and the repeated deletion of a tenant in `ConfirmedDeletionTest`.
+**Test.** `AdminTest.aDeletionSaysNoSuchTopicOnlyOnce…`.

@@ -58,7 +58,7 @@ public final class TopicDeletions implements NodeService {
         unanswered.add(deletion);
         admin.call(List.copyOf(commands), timeoutMillis, presence, results -> {
             unanswered.remove(deletion);
-            if (results.stream().noneMatch(TopicDeletions::saysItIsGone)) {
+            if (results.stream().noneMatch(AdminResult::isOk)) {
                 done.accept(results);
                 return;
             }
@@ -67,11 +67,6 @@ public final class TopicDeletions implements NodeService {
             answerReady();
             ask(deletion.unheard);
         });
-    }
-
-    /** What isn't found may have gone in an earlier call, whose leaders have yet to hear of it. */
-    private static boolean saysItIsGone(AdminResult result) {
-        return result.isOk() || result.code() == AdminResult.Code.NOT_FOUND;
     }
 
     /** Until it is gone a topic can move and grow, and a tenant can get more. Its routes are dropped just after this. */
@@ -117,7 +112,7 @@ public final class TopicDeletions implements NodeService {
             if (isHeard || tick > deletion.deadlineTick) {
                 waiting.remove(deletion);
                 deletion.done.accept(deletion.results.stream()
-                        .map(result -> saysItIsGone(result) && !isHeard ? AdminResult.UNHEARD : result)
+                        .map(result -> result.isOk() && !isHeard ? AdminResult.UNHEARD : result)
                         .toList());
             }
         }

@@ -191,10 +191,6 @@ class ConfirmedDeletionTest extends OneJournalStory {
 
         assertThat(cluster.await(acme)).containsExactly(AdminResult.UNHEARD);
         assertThat(cluster.await(shop)).allMatch(AdminResult::isOk);
-
-        var repeat = broker.administer(List.of(new TenantCommand.Delete("acme", true)), 10_000);
-        cluster.runFor(ofSeconds(11));
-        assertThat(cluster.await(repeat)).containsExactly(AdminResult.UNHEARD);
     }
 
     private SimulatedNode aVoterThatIsNotActive() {
