@@ -1,6 +1,8 @@
 # A quiet tenant beside a full quota, and a churn of producers
 <!-- index: Hostile tenants and strangers | a light reader was charged for others' stalls; two new cases of bin/neighbours -->
 
+This entry's latest changes and runs are of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
+
 **Problem.** A quiet tenant's p99 had been 180 ms for old reads beside a tenant that wrote at its full quota, and 436 ms for writes
 beside one that kept starting idempotent producers. The limit is 100. `bin/neighbours` now has both, as `full-quota-writes` and `producer-churn`.
 
@@ -20,3 +22,6 @@ once, the quiet writes' p99 was 26, 38 and 25 ms. On a machine with three times 
 churn that goes on for minutes. Its first version didn't follow partitions that moved, and half of its writes were refused.
 
 `largest-messages` still missed in two of those three runs: 67, 146 and 60 ms for writes, and 57, 133 and 372 for old reads.
+
+**At b5e18646**, in two runs on 16 idle cores and one on 8, old reads beside `full-quota-writes` took 23, 17 and 79 ms, and writes beside `producer-churn` 18, 16 and 26, at 5,200 new producers a second.
+With three cold nodes and both tenants on four cores of a saturated machine, those old reads took 5.6 s.

@@ -1,6 +1,8 @@
 # Millions of partitions on one node
 <!-- index: Storage | What stopped a node for seconds at millions of partitions: whole checkpoints, starting, and passes that all journals make at once -->
 
+This entry's latest changes and runs are of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
+
 With five million partitions on three nodes, a journal has 170,000, and a pass over one takes 50 to 250 ms. That is bearable. What isn't is that all thirty journals need
 theirs at the same moment, since they fill up, start and reach the hour together. A node that is silent for 1.5 s is fenced. `benchmarks/scale` and a profiler found these, but for those marked as read.
 
@@ -25,14 +27,42 @@ theirs at the same moment, since they fill up, start and reach the hour together
 
 I also considered merging the old file's frames on the storage thread, which would cost the engine nothing. It needs a sound old file, and decodes every state as well as encoding it.
 
+## A starting node was demoted
+
+It happened 8 s after the node had registered, in both runs at five million, and at one million on a busy machine. I had guessed that its engine was too busy to answer probes. In fact leaders count a follower as out of
+reach while it doesn't answer their entries, and a node can't until it has decoded its catalog and taken on that replica. The controller excused a new node for a fixed 6 + 2 s.
+Now that time runs from the node's last word that it is loading, and its own slowness isn't judged meanwhile, unless it leads. `LargeStartTest` has both stages. The five million haven't been run since.
+
+## What a million partitions cost thirty nodes
+
+One run of each at 600,000 msgs/s on 20 cores, 40 s into the load: `bin/compare --runs 1 --case quire:1000000 -- --tenants 100000 --touch-all --rate 600000 --ramp 15s --warmup 25s --duration 24s`.
+Both were over the limits, and the smaller, whose code was colder, fell seconds behind. So only the shares say anything.
+
+| | 1,000 | 1,000,000 |
+|---|--:|--:|
+| Storage threads, cores | 1.67 | 3.18 |
+| Collectors' threads | under 0.2 | 0.95 |
+| Maintenance threads | 0.11 | 0.53 |
+| The generator's workers | 3.5 | 3.9 |
+| `Reclaimer`, of the nodes' samples | 7% | 16% |
+| Time in pauses | 0.3% | 1.0%, with remarks of 49 ms |
+
+I had suspected fetch sessions, checkpoints and the generator, and none of them stood out. Surveys did. While hot data keeps dying, some dead bytes are always still to be found, so each segment was surveyed twice a second
+and each sorted file every 8 s, for ever. A survey looks up each batch's partition, which misses the caches once there are many.
+
+Now files in which nothing dies skip far more turns, unless the sorted files alone seem to hold more than is retained. The price is that a segment's death is found up to 1.5 s later, and a few deaths in a sorted file up to two minutes later.
+With 100,000 partitions on each of three nodes, on a busy machine, one run each, `Reclaimer` fell from 26% of the samples to 10%, and the storage threads from 0.25 cores to 0.18.
+I decided against counting deaths for each replica: it would end these surveys in a benchmark, but in a week-old cluster every journal has deaths all the time.
+
 ## What the last runs left open
 
-- **A stock Java producer got no metadata for 60 s** after the controller was killed at five million. Its exception had no error of the topic's as a cause. The same kill passed at 1 and 1.6 million. My guess, untested: the producer knew only two nodes,
-  lost both connections, and went back to its bootstrap list, which empties its cache. Its `send` then blocked one of the generator's loops, whose unread replies and half-sent requests held the nodes' memory, so that the answer couldn't come.
-  Thread dumps of the generator, and `quire_client_paused_connections`, would tell.
-- **The restarted node was demoted** 8 s after it had registered, as unable to exchange data. It was probably still hosting its replicas, a large one in every tick.
-- **A million partitions sustain about 0.75 of a thousand's rate** on 30 nodes. Quiet writes' p99 was 27 to 46 ms from 250,000 to 490,000 msgs/s, against 16 to 21, so it meets the limit of 50 sooner. I haven't profiled that.
+- **A stock Java producer got no metadata for 60 s** after the controller was killed at five million. The same kill passed at 1 and 1.6 million. A second run at five million was stopped just before that kill.
+  Reading found no wrong answer. A starting node turns clients away, and one that can't confirm its catalog says `LEADER_NOT_AVAILABLE`, which the client would have given as its exception's cause. There was no cause, so
+  the client had probably gone back to its bootstrap list, which empties its cache, and had no answer afterwards. My guess that the generator's unread replies held up that answer looks wrong: small replies and
+  requests don't wait for that memory. `QUIRE_LIBRARY_LOG=info` would have the producer say what it did.
+- **A million partitions sustained about 0.75 of a thousand's rate** on 30 nodes, before the surveys were thinned. That should give back about 6% of the cores, which would be only just enough. The collectors and the maintenance threads come next.
   On three nodes, drafting checkpoints took 14% of the engine while every write went to another partition, two thirds of it for the bills.
+- **In the second run at five million**, the longest pause of a JVM was 660 ms, probably the restarted node's, an engine took 516 ms to answer, and writes waited up to 1.9 s while the node's journals came back.
 - **Seven of 100 nodes were fenced at once**, and were back within 0.3 s. They shared 26 cores.
 
 ## Not done

@@ -1,6 +1,8 @@
 # Tests side by side, each on cores of its own
 <!-- index: Testing and measuring | why bin/test has a runner of its own, and what a job is given -->
 
+This entry's latest changes and runs are of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
+
 **Problem.** `bin/test` took 47 to 53 minutes on 32 cores. Maven ran one module and nearly always one class at a time: the
 system tests took 28 minutes, the simulator 8, the Kafka module 6 and the rest 4.
 
@@ -55,3 +57,8 @@ Three cores each would save a quarter of that, but they would then be short of C
 As features added tests, the suite passed 15 minutes. One-core jobs of the core and the simulator don't depend on real time, so four at a time now run at the lowest priority on all cores,
 while clusters are still to come. In the first whole run 53 jobs ran that way, for 40 minutes in all. With about 300 more tests than before, that run took 15m36s against 15m18s.
 Its gain by itself wasn't measured. Late in the system tests half the machine was still idle, so those that mostly wait could be given fewer cores.
+
+A later run took 16m15s. It held 477 core-minutes and used 362, and 64 s passed before its first job. Two more changes followed, and neither's gain was measured by itself:
+
+- Tests with servers inside their JVM run while the distribution is built. That should save about 12 core-minutes.
+- The 3,000 random schedules run in idle time on four threads, instead of holding eight cores for 30 core-minutes. Idle time now gets six threads of 32 cores, and not four.

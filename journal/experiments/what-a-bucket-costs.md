@@ -1,6 +1,10 @@
 # What a bucket costs
 <!-- index: Measurements | CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores -->
 
+This entry's latest changes and runs are of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
+
+[Cheap uploads](../decisions/cheap-uploads.md) tells what came of this.
+
 On a shared machine, a bucket had raised the quiet acknowledgements' p99 from 6.3 to 14.0 ms. These runs of `benchmarks/bucket cost --cases standard` were on an idle one, two at a time, at e538eb19.
 
 | | CPU a message, µs | quiet p99, ms | pauses of all three JVMs in 15 s, ms |
@@ -23,5 +27,5 @@ Another part: on two cores the launcher turns off the optimising compiler, which
 Nothing was lost. The nodes' threads ran for 176 s and waited 1,917 s for a core.
 We first gave the campaign eight cores. A review found that less strict, so it has four again.
 The review also found that only hot writers waited so long, and only while their partitions were in quiet journals. Those moved 29 to 43 s after the load began, and their writes then took under a second.
-Why they moved so late is not traced.
+The late moves were [only a symptom](../decisions/a-starved-engine-goes-first.md).
 Six more runs on four cores each, beside other clusters: three failed with stalls of 10.9 to 15.9 s, two passed with 7.8 and 8.8 s, and one gave no verdict.
