@@ -13,3 +13,4 @@
 A kafkajs with its own client id and `timeout: 10000` is treated as on Kafka, by the nodes that it hasn't greeted. The fix wasn't run against Sarama itself.
 
 **Test.** `ProduceTest.aClientWithSaramasTimeout…`.
+What is left has two tests that are expected to fail, `anOldSaramaWithItsOwnClientId…` and `kafkajsWithItsOwnClientId…`. No further fix has been tried.

@@ -6,13 +6,18 @@ import static quire.groups.GroupsFixture.commitRequest;
 import static quire.groups.GroupsFixture.eventually;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.kafka.ScriptedTransactions;
 
 /** Groups go by their journal's time, which these tests move by hand while the wall clock runs on as it likes. */
 class GroupTimeTest {
@@ -99,6 +104,29 @@ class GroupTimeTest {
         awaitExpiryCheck();
 
         assertThat(groups.committedOffset()).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The library's expiry knows nothing of pending offsets",
+            withExceptions = AssertionError.class)
+    void anOffsetDoesNotExpireWhileATransactionHasACommitPendingForIt() {
+        groups.commit(5);
+        pass(Duration.ofDays(7).plusMinutes(59));
+        commitInATransaction(7);
+
+        pass(Duration.ofMinutes(1));
+        awaitExpiryCheck();
+
+        assertThat(groups.committedOffset()).isEqualTo(5);
+    }
+
+    private void commitInATransaction(long offset) {
+        groups.broker.transactions.enlisted = CompletableFuture.completedFuture(ScriptedTransactions.granted(1));
+        TxnOffsetCommitResponseData response =
+                groups.ask(TransactionalOffsetsTest.request(GroupsFixture.GROUP, 1, offset), 5);
+        Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode())
+                .maybeThrow();
     }
 
     private void pass(Duration time) {

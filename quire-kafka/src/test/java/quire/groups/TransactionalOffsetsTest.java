@@ -337,7 +337,7 @@ class TransactionalOffsetsTest {
                         response.topics().getFirst().partitions().getFirst().errorCode()));
     }
 
-    private static TxnOffsetCommitRequestData request(String group, long producerId, long offset) {
+    static TxnOffsetCommitRequestData request(String group, long producerId, long offset) {
         return new TxnOffsetCommitRequestData()
                 .setTransactionalId(ID)
                 .setGroupId(group)

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.ServingState;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
@@ -118,6 +119,15 @@ class ProduceTest {
                 bad("a producer without a sequence", Errors.INVALID_RECORD, forged(good, b -> b.putLong(43, 5))),
                 bad("too many bytes", Errors.MESSAGE_TOO_LARGE, bytesOf(batch("x".repeat(3 << 20)))),
                 bad("a decompression bomb", Errors.MESSAGE_TOO_LARGE, bytesOf(zeros(130))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A frame over 32 MiB closes its connection unread",
+            withExceptions = UncheckedIOException.class)
+    void aMessageOfFortyMebibytesIsRefusedWithAnErrorAndTheNextIsStored() {
+        assertThat(write(client, ORDERS, 0, batch("x".repeat(40 << 20)))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+        assertThat(write(client, ORDERS, 0, batch("small"))).isEqualTo(Errors.NONE);
     }
 
     @ParameterizedTest
@@ -386,6 +396,28 @@ class ProduceTest {
         client.receive(ApiVersionsResponseData.class);
         client.send(produce(ORDERS, 0, ofKafkajs(1)).setTimeoutMs(10_000), 7);
         Requests.outcome(client);
+        assertThat(node.broker.lastRetry.style().reusesSequences()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only those two defaults tell its requests from kafkajs's",
+            withExceptions = AssertionError.class)
+    void anOldSaramaWithItsOwnClientIdAndTimeoutIsNotTakenForKafkajs() {
+        client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(5_000), 7);
+        Requests.outcome(client);
+
+        assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Until it greets, its requests are just like Sarama's",
+            withExceptions = AssertionError.class)
+    void kafkajsWithItsOwnClientIdAndSaramasTimeoutMayReuseSequencesWithoutGreeting() {
+        client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(10_000), 7);
+        Requests.outcome(client);
+
         assertThat(node.broker.lastRetry.style().reusesSequences()).isTrue();
     }
 

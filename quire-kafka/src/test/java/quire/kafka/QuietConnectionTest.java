@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.util.Set;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Topic;
 
 /** The real coordinator behind a real connection. A commit ends a silence, and writes behind it could hide a hang-up. */
@@ -44,6 +46,27 @@ class QuietConnectionTest {
         quiet.ping();
 
         assertThat(commitAheadOfWritesAfterASilence()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard that has just loaded can't tell who committed during the silence",
+            withExceptions = AssertionError.class)
+    void aGroupsFirstCommitIsMadeThoughItsShardLoadedDuringTheSilence() throws InterruptedException {
+        quiet.ping();
+        loadShard();
+
+        assertThat(commitAheadOfWritesAfterASilence()).isEmpty();
+    }
+
+    private void loadShard() {
+        var target = Trespasses.Target.of(orders, GROUP);
+        other.call(Trespasses.request(ApiKeys.FIND_COORDINATOR, target, 4), ApiMessage.class);
+        TestServer.await(
+                "the group has a coordinator",
+                () -> SecureServer.errorsIn(
+                                other.call(Trespasses.request(ApiKeys.OFFSET_FETCH, target, 10), ApiMessage.class))
+                        .isEmpty());
     }
 
     private Set<Errors> commitAheadOfWritesAfterASilence() throws InterruptedException {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.producers.Sequencer.Fresh;
 import quire.feature.producers.Sequencer.Refusal;
 import quire.feature.producers.Sequencer.Repeat;
@@ -79,6 +80,17 @@ class SequencerTest {
         assertThat(send(1, 1, 3, 1)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
         assertThat(send(1, 1, 0, 3)).isEqualTo(new Fresh(3));
         assertThat(send(1, 0, 3, 1)).isEqualTo(Refusal.STALE_EPOCH);
+    }
+
+    /** librdkafka raises its epoch when any message is refused, and numbers its unanswered batches anew. */
+    @Test
+    @ExpectedToFail(value = "Under a new epoch it is just like a new batch", withExceptions = AssertionError.class)
+    void anUnansweredBatchThatComesAgainUnderANewEpochIsARepeat() {
+        send(1, 0, 0, 3);
+        commit();
+        failOver();
+
+        assertThat(send(1, 1, 0, 3)).isEqualTo(new Repeat(0));
     }
 
     @Test
