@@ -280,9 +280,9 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     @Override
-    public void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster) {
+    public void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster, Set<Long> hearsay) {
         if (voter instanceof Voter local) {
-            local.quorum().callersHaveControllers(byCluster);
+            local.quorum().callersHaveControllers(byCluster, hearsay);
         }
     }
 

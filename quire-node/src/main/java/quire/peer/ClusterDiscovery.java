@@ -128,6 +128,16 @@ public final class ClusterDiscovery {
         return byCluster;
     }
 
+    /** The calling clusters of which no caller has heard a controller since it started. They may have grown and changed since. */
+    synchronized Set<Long> hearsay() {
+        Set<Long> clusters = new HashSet<>();
+        callers.values().forEach(caller -> clusters.add(caller.clusterId()));
+        callers.values().stream()
+                .filter(Greeting::hasBeenRegistered)
+                .forEach(caller -> clusters.remove(caller.clusterId()));
+        return clusters;
+    }
+
     /** The caller may have been away while the controllers changed. Any two nodes could then be a quorum. */
     private boolean mayHaveASilentQuorum(Greeting caller) {
         Stream<Integer> members = callers.values().stream()

@@ -27,6 +27,7 @@ import quire.model.metadata.Member;
  *    .    1 missesAddressee
  *    .    . missedBy       count, then each cluster's id
  *    .    4 nodeCount
+ *    .    1 hasBeenRegistered
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
@@ -36,6 +37,7 @@ import quire.model.metadata.Member;
  * @param missesAddressee whether the sender's metadata lists node {@code to} as down
  * @param missedBy for a sender that names no cluster, those that miss it: see {@link ClusterDiscovery}
  * @param nodeCount in the sender's cluster, as it last knew it; 0 if it doesn't
+ * @param hasBeenRegistered since it started. Otherwise what it knows of the cluster may be of any age
  */
 record Greeting(
         long clusterId,
@@ -47,7 +49,8 @@ record Greeting(
         long expectedCluster,
         boolean missesAddressee,
         List<Long> missedBy,
-        int nodeCount) {
+        int nodeCount,
+        boolean hasBeenRegistered) {
     /** Earlier versions name only their disk's cluster, and talk to anybody while that is none. */
     private static final long UNSAID = -1;
 
@@ -60,7 +63,7 @@ record Greeting(
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
-        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of(), 0);
+        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of(), 0, false);
     }
 
     void write(ByteWriter out) {
@@ -74,7 +77,7 @@ record Greeting(
                 .struct(address, Address::write);
         out.structs(controllers, Controllers.Seat::write);
         out.int64(expectedCluster).bool(missesAddressee).list(missedBy, (cluster, o) -> o.int64(cluster));
-        out.int32(nodeCount);
+        out.int32(nodeCount).bool(hasBeenRegistered);
     }
 
     static Greeting read(ByteReader in) {
@@ -100,7 +103,8 @@ record Greeting(
                 in.isAtEnd() ? UNSAID : in.int64(),
                 !in.isAtEnd() && in.bool(),
                 in.isAtEnd() ? List.of() : in.list(ByteReader::int64),
-                in.isAtEnd() ? 0 : in.int32());
+                in.isAtEnd() ? 0 : in.int32(),
+                !in.isAtEnd() && in.bool());
     }
 
     /** 0 if it names none. */

@@ -59,7 +59,7 @@ public final class PeerLinks implements Network {
         default void calledBy(int node, long clusterId) {}
 
         /** By cluster, the controllers that may still hold the metadata of those that have called. It comes before their calls. */
-        default void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster) {}
+        default void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster, Set<Long> hearsay) {}
 
         /** A peer has sent something that this node can neither read nor do without. */
         void fail(String reason);
@@ -185,7 +185,7 @@ public final class PeerLinks implements Network {
         if (receiver.clusterId() != 0 || receiver.votersClusterId() != 0) {
             return;
         }
-        receiver.controllersElsewhere(discovery.controllersElsewhere());
+        receiver.controllersElsewhere(discovery.controllersElsewhere(), discovery.hearsay());
         Optional<ClusterDiscovery.Finding> found = discovery.finding();
         found.filter(cluster -> !cluster.controllers().isEmpty()).ifPresent(cluster -> {
             // First, so that a voter that takes a seat on this word founds no second cluster.
@@ -421,7 +421,8 @@ public final class PeerLinks implements Network {
                 expectedCluster,
                 topology.node(to) instanceof NodeInfo known && !known.isRunning(),
                 expectedCluster == 0 ? discovery.clustersThatMissThisNode() : List.of(),
-                receiver.nodeCount());
+                receiver.nodeCount(),
+                hasBeenRegistered);
         if (greeting.clusterId() == 0) {
             provisional.add(channel);
             channel.closeFuture().addListener(_ -> provisional.remove(channel));

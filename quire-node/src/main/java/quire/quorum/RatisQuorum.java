@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -211,9 +212,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         callers.updateAndGet(known -> known.with(node, clusterId));
     }
 
-    /** See {@link KnownClusterMembers#controllersElsewhere}. */
-    public void callersHaveControllers(Map<Long, List<Controllers.Seat>> byCluster) {
-        callers.updateAndGet(known -> known.withControllers(byCluster));
+    /** See {@link KnownClusterMembers}. */
+    public void callersHaveControllers(Map<Long, List<Controllers.Seat>> byCluster, Set<Long> hearsay) {
+        callers.updateAndGet(known -> known.withControllers(byCluster, hearsay));
     }
 
     /** For as long as its listener is stuck. A handover wouldn't do, since it could be elected again. */

@@ -73,6 +73,22 @@ class EmptyControllersTest {
     }
 
     @Test
+    void noTakeOverIsOfferedOnTheWordOfANodeThatHasHeardNoControllerSinceItStarted() {
+        cluster.createTopic("orders", 1);
+        NodeProcess broker = cluster.node(4);
+        broker.terminate();
+        cluster.killAll();
+        cluster.controllerNodes().forEach(node -> Directories.delete(node.data()));
+        broker.start();
+        Await.until("it runs", LIMIT, () -> broker.get("/health/live").statusCode() == 200);
+
+        cluster.startStopped();
+
+        awaitReason("their cluster may have others by now");
+        assertThat(cluster.quire("status").out()).doesNotContain("--cluster-id");
+    }
+
+    @Test
     void aNodeThatCallsOnlyAfterTheyHaveFoundedAnotherIsNamedByStatus() {
         cluster.killAll();
         cluster.controllerNodes().forEach(node -> Directories.delete(node.data()));

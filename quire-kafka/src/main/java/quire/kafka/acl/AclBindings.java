@@ -69,9 +69,17 @@ public record AclBindings(String tenant, Namespace leftOut) {
                 "An ACL allows or denies.");
         require(isHost(asked.host()), "An ACL's host is an IP address, a range such as 10.0.0.0/8, or *.");
         boolean isPrefix = pattern == PatternType.PREFIXED;
+        String name = storedName(type, asked.resourceName(), isPrefix);
+        // A grant that matches nothing soon shows itself, and Kafka takes it.
+        require(
+                type != ResourceType.TOPIC
+                        || permission == AclPermissionType.ALLOW
+                        || (!isPrefix && name.equals(Acl.ANY))
+                        || TOPIC_CHARACTERS.matcher(name).matches(),
+                "A topic's name has only letters, digits, '.', '_' and '-'. A * stands only alone, so use a prefixed ACL without one.");
         return new Acl(
                 type.code(),
-                storedName(type, asked.resourceName(), isPrefix),
+                name,
                 isPrefix,
                 loginOf(asked.principal()),
                 asked.host(),
@@ -91,9 +99,6 @@ public record AclBindings(String tenant, Namespace leftOut) {
         require(leftOut.contains(name), "With this login, your names begin with " + leftOut.prefix());
         String stored = leftOut.toShort(name);
         require(isPrefix || !stored.equals(Acl.ANY), "A * stands only alone. Use a prefixed ACL.");
-        require(
-                type != ResourceType.TOPIC || TOPIC_CHARACTERS.matcher(stored).matches(),
-                "A topic's name has only letters, digits, '.', '_' and '-'. A * stands only alone, so use a prefixed ACL without one.");
         require(
                 stored.getBytes(UTF_8).length <= MAX_NAME_BYTES,
                 "An ACL's name can have " + MAX_NAME_BYTES + " bytes.");

@@ -120,7 +120,7 @@ class StandardAuthorizerAgreementTest {
         return allowed;
     }
 
-    /** A topic's name with a star is refused, but may be stored from an earlier release. So it is worded as a group's. */
+    /** A denial of a topic with a star is refused, but may be stored from an earlier release. So it is worded as a group's. */
     private static Acl stored(AclCreation asked, AclBindings words) {
         byte type = asked.resourceType();
         if (type != ResourceType.TOPIC.code() || !asked.resourceName().contains("*")) {

@@ -18,25 +18,29 @@ import quire.model.metadata.Controllers.Seat;
  *
  * @param hadTime whether a node that is running would have called by now
  * @param controllersElsewhere for each of their clusters that may not have lost its metadata, the controllers that may hold it
+ * @param hearsay the clusters that the callers know only from their disks. It isn't sent to other voters
  */
 public record KnownClusterMembers(
-        boolean hadTime, SortedMap<Integer, Long> clusterByNode, Map<Long, List<Seat>> controllersElsewhere) {
+        boolean hadTime,
+        SortedMap<Integer, Long> clusterByNode,
+        Map<Long, List<Seat>> controllersElsewhere,
+        Set<Long> hearsay) {
     public static final KnownClusterMembers AWAITED =
-            new KnownClusterMembers(false, Collections.emptySortedMap(), Map.of());
+            new KnownClusterMembers(false, Collections.emptySortedMap(), Map.of(), Set.of());
     public static final KnownClusterMembers NONE = AWAITED.inTime();
 
     public KnownClusterMembers inTime() {
-        return new KnownClusterMembers(true, clusterByNode, controllersElsewhere);
+        return new KnownClusterMembers(true, clusterByNode, controllersElsewhere, hearsay);
     }
 
     public KnownClusterMembers with(int node, long clusterId) {
         SortedMap<Integer, Long> next = new TreeMap<>(clusterByNode);
         next.put(node, clusterId);
-        return new KnownClusterMembers(hadTime, next, controllersElsewhere);
+        return new KnownClusterMembers(hadTime, next, controllersElsewhere, hearsay);
     }
 
-    public KnownClusterMembers withControllers(Map<Long, List<Seat>> elsewhere) {
-        return new KnownClusterMembers(hadTime, clusterByNode, elsewhere);
+    public KnownClusterMembers withControllers(Map<Long, List<Seat>> elsewhere, Set<Long> unconfirmed) {
+        return new KnownClusterMembers(hadTime, clusterByNode, elsewhere, unconfirmed);
     }
 
     /** As this voter or any other has found. */
@@ -85,6 +89,6 @@ public record KnownClusterMembers(
         Map<Long, List<Seat>> elsewhere = new TreeMap<>();
         in.list(i -> Map.entry(i.int64(), i.structs(Seat::read)))
                 .forEach(cluster -> elsewhere.put(cluster.getKey(), cluster.getValue()));
-        return new KnownClusterMembers(hadTime, clusterByNode, elsewhere);
+        return new KnownClusterMembers(hadTime, clusterByNode, elsewhere, Set.of());
     }
 }

@@ -58,6 +58,7 @@ public final class WaitingReason {
             return warning;
         }
         String choices = callers.orphanedClusters(survey).stream()
+                .filter(id -> !callers.hearsay().contains(id))
                 .map(id -> "--cluster-id " + id)
                 .collect(Collectors.joining(" or "));
         return ", though nodes " + callers.clusterByNode().keySet()
@@ -65,6 +66,9 @@ public final class WaitingReason {
                 + (choices.isEmpty()
                         ? ""
                         : ". With " + choices + " it takes over theirs instead, and they set all their messages aside")
+                + (callers.hearsay().isEmpty()
+                        ? ""
+                        : ". They have heard no controller since they started, so their cluster may have others by now: start all its nodes")
                 + warning;
     }
 

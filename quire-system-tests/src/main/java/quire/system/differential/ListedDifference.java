@@ -9,6 +9,13 @@ import java.util.stream.Stream;
 enum ListedDifference {
     ACLS_THAT_CANNOT_MATCH(
             "CreateAcls .*errorCode", it -> it.is("NONE", "INVALID_REQUEST") && it.mentions("'User:nobody'")),
+    DENIALS_OF_NO_TOPIC(
+            "CreateAcls .*errorCode",
+            it -> it.is("NONE", "INVALID_REQUEST")
+                    && it.request()
+                            .toString()
+                            .matches(
+                                    ".*resourceType:2,resourceName:'\\*',resourcePatternType:4,[^}]*permissionType:2}.*")),
     QUOTAS(
             "(Describe|Alter)ClientQuotas entries.*",
             it -> it.is("NONE", "CLUSTER_AUTHORIZATION_FAILED") || it.kafka().equals(Mismatch.ABSENT)),
@@ -110,6 +117,6 @@ enum ListedDifference {
 
     /** Whether the two sides hold different things afterwards, so that the sequence can't go on. */
     boolean endsSequence() {
-        return this == FIRST_SEQUENCE;
+        return this == FIRST_SEQUENCE || this == DENIALS_OF_NO_TOPIC;
     }
 }
