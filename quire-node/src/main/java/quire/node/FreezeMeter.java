@@ -31,6 +31,8 @@ final class FreezeMeter {
     FreezeMeter(Executor thread, DoubleSupplier trial) {
         this.thread = thread;
         this.trial = trial;
+        // A process that keeps freezing would take a second to load these classes.
+        thread.execute(FreezeMeter::collectingNanos);
     }
 
     void tick(long nowNanos) {

@@ -41,6 +41,9 @@ public final class HealthTable {
     /** A node that is held up for so long, once or twice, seems to its peers to have stalled links. */
     private static final long PAUSE_MICROS = 500_000;
 
+    /** One that is held up for so long leaves bytes standing in its links. */
+    private static final long BACKLOG_MICROS = 50_000;
+
     private final Predicate<NodeInfo> answersForItsLinks;
     private final LongSupplier nanos;
     private final Map<Integer, NodeChart> charts = new HashMap<>();
@@ -140,7 +143,7 @@ public final class HealthTable {
                 List<NodeCondition> certain = new ArrayList<>(readings.faultsOf(node.id()));
                 boolean isOnFullLink = fullLinks.touch(node.id());
                 // If most nodes carry more with room to spare, its card is at fault, and not its load.
-                boolean isNarrow = isOnFullLink && carriesLessThanMost(node, topology);
+                boolean isNarrow = isOnFullLink && !isSlowToReceive(node, topology) && carriesLessThanMost(node, topology);
                 if (isNarrow && fullLinks.areFaultOf(node.id(), topology)) {
                     signs.put(NodeCondition.SLOW_ANSWERS, 1.0);
                     certain.add(NodeCondition.SLOW_ANSWERS);
@@ -153,6 +156,15 @@ public final class HealthTable {
             }
         }
         readings.beginSecond(topology);
+    }
+
+    /** Sound links are full too while their node copies replicas, or waits for a core to read them. */
+    private boolean isSlowToReceive(NodeInfo node, Topology topology) {
+        return readings.cpuWaitMicros(node.id()) > BACKLOG_MICROS
+                || (!node.isDemoted()
+                        && topology.journals().stream()
+                                .anyMatch(row -> (row.preferredLeader() == node.id() && row.awaitsPreferredLeader())
+                                        || (row.isMoving() && row.newcomer() == node.id())));
     }
 
     private boolean carriesLessThanMost(NodeInfo node, Topology topology) {

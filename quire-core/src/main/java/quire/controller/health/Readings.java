@@ -47,8 +47,8 @@ final class Readings {
     /** A node that is short of CPU waits for it to hear a question, and again to answer. That is load, and no illness. */
     private static final double CPU_WAITS_PER_ANSWER = 2;
 
-    /** A node that says it keeps freezing has measured that for a second already, which is one of the four that a verdict takes. */
-    private static final double FROZEN_SIGN = 1.34;
+    /** A node that says it keeps freezing has watched that for over a second already, and needs no comparison. */
+    private static final double FROZEN_SIGN = 2;
 
     private static final int LEAST_SAMPLES = 3;
 

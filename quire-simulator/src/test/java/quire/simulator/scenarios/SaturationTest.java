@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,8 +62,10 @@ class SaturationTest {
         assertThat(busy.condition()).isEqualTo(NodeCondition.STALLED_DISK);
     }
 
-    @Test
-    void aNodeWhoseLinksAreFullThoughTheOthersCarryFarMoreIsDemoted() {
+    @ParameterizedTest
+    @CsvSource({"0, SLOW_ANSWERS", "700, HEALTHY"})
+    void aNodeWhoseLinksAreFullThoughTheOthersCarryFarMoreIsDemotedUnlessItLacksCpu(int waitMillis, NodeCondition verdict) {
+        busy.reportWaitsForCpu(ofMillis(waitMillis));
         fillLinks(partitions);
 
         for (int second = 0; second < 8; second++) {
@@ -70,7 +73,7 @@ class SaturationTest {
             cluster.runFor(ofSeconds(1));
         }
 
-        assertThat(busy.condition()).isEqualTo(NodeCondition.SLOW_ANSWERS);
+        assertThat(busy.condition()).isEqualTo(verdict);
     }
 
     @Test
