@@ -27,5 +27,5 @@ Another part: on two cores the launcher turns off the optimising compiler, which
 Nothing was lost. The nodes' threads ran for 176 s and waited 1,917 s for a core.
 We first gave the campaign eight cores. A review found that less strict, so it has four again.
 The review also found that only hot writers waited so long, and only while their partitions were in quiet journals. Those moved 29 to 43 s after the load began, and their writes then took under a second.
-The late moves were [only a symptom](../decisions/a-starved-engine-goes-first.md).
+The late moves were [only a symptom](../bugs/replication/uploads-starve-the-engine.md).
 Six more runs on four cores each, beside other clusters: three failed with stalls of 10.9 to 15.9 s, two passed with 7.8 and 8.8 s, and one gave no verdict.

@@ -20,7 +20,7 @@ Every path by which a running leader can change:
 | Demotion | Against the other nodes. A flush is now compared with their longest of the last few seconds, since overloaded disks take turns |
 | Fencing | Silence or stale metadata. Patience is tripled if most nodes are silent |
 | A late node gives up its hot journals | Never a pinned one |
-| That node takes them back, ten minutes later | **A second bug:** it took pinned ones too. Now it doesn't, unless the controller has changed since (`FragileTenantsTest.aNodeThatWasOnlyLate…`) |
+| That node takes them back, ten minutes later | **A second bug:** it took pinned ones too. Now it doesn't, [even if the controller has changed](pins-are-forgotten.md) (`FragileTenantsTest.aNodeThatWasOnlyLate…`) |
 | Evening out leaders otherwise | Pinned ones only after a long absence or a decommission |
 | Return to the preferred leader | Only follows one of the others |
 | Growth; evening out replicas; spreading over zones | Never the leader's replica of a pinned journal |

@@ -102,16 +102,16 @@ public final class MetadataFeed {
         return isLoading;
     }
 
-    /** Whether the controller's pings show newer metadata, none of which has come for seconds. */
+    /** Whether the controller's pings show newer metadata, none of which has come for seconds. The silence before a first ping counts too. */
     public boolean isStalled() {
-        return tick - lastProgressTick > STALLED_TICKS;
+        return cluster.version() < controllersVersion && tick - lastProgressTick > STALLED_TICKS;
     }
 
     public void tick() {
         if (hasBeenRegistered) {
             cache.tick();
         }
-        if (cluster.version() >= controllersVersion) {
+        if (cluster.version() >= controllersVersion && messenger.hearsController()) {
             lastProgressTick = tick;
         }
         if (tick++ % HELLO_TICKS != 0 || (isRegistered() && messenger.hearsController() && !isPullOverdue())) {

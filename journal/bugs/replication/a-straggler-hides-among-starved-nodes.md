@@ -1,0 +1,19 @@
+# A straggler hid among starved nodes
+<!-- index: Replication and health | a node that ran a third of the time was relieved after 80 s, and never demoted -->
+
+**Found by** `FaultTest`'s STRAGGLING case, which failed now and then on four cores. Our runs of the old code passed, but came near both limits.
+
+**Two causes.**
+
+1. Relief came after 76 and 80 s, of the 100 allowed, though the node was five times as late as the others throughout. Loads are measured in ticks, and a straggler gets six a second.
+   So it seemed to carry 1.7 times its load, and an overloaded node is given four times as long. With loads in real time, relief came after 30 s.
+2. It was never demoted, so its hot writers fell up to 8.8 s behind, of the 10 allowed. On starved cores it isn't four times slower than the others, it is new, and its load had just risen.
+
+**Fix.** No comparison can tell a freeze from overload, but the node can. When its ticks are late, a thread naps for a second, and subtracts the naps, its waits for a core, collections and the one longest pause (`FreezeMeter`).
+Before that last allowance, the straggler measured 0.47 to 0.53, and starved nodes 0.02 at most. It is now demoted in about 5 s.
+
+**Tried.** The optimising compiler at `nice` 10: on three cores, the longest waits were 12.1 and 10.3 s with it, and 9.6 and 10.3 s without. So the case has little margin below the four cores that it asks for.
+
+**Cost.** One idle thread. A node whose host freezes it for a third of three seconds on end loses its journals for a while.
+
+**Tests.** `FaultTest`, unchanged; `FreezeMeterTest`; `SaturationTest.aNodeThatKnowsItKeepsFreezing…`. The loads in real time have no test of their own.
