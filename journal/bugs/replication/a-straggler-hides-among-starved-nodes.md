@@ -10,10 +10,13 @@
 2. It was never demoted, so its hot writers fell up to 8.8 s behind, of the 10 allowed. On starved cores it isn't four times slower than the others, it is new, and its load had just risen.
 
 **Fix.** No comparison can tell a freeze from overload, but the node can. When its ticks are late, a thread naps for a second, and subtracts the naps, its waits for a core, collections and the one longest pause (`FreezeMeter`).
-Before that last allowance, the straggler measured 0.47 to 0.53, and starved nodes 0.02 at most. It is now demoted in about 5 s.
+Before that last allowance, the straggler measured 0.47 to 0.53, and starved nodes 0.02 at most. At first the verdict took 5 to 7.5 s, and the case still failed once on a full machine, with 10.2 s.
+The meter now starts sooner, and the controller acts on its second report: 2.4 s in one run.
 
-**Tried.** The optimising compiler at `nice` 10: on three cores, the longest waits were 12.1 and 10.3 s with it, and 9.6 and 10.3 s without. So the case has little margin below the four cores that it asks for.
+**Tried.** The optimising compiler at `nice` 10: on three cores, the longest waits were 12.1 and 10.3 s with it, and 9.6 and 10.3 s without.
 
-**Cost.** One idle thread. A node whose host freezes it for a third of three seconds on end loses its journals for a while.
+**Left.** The case has little margin. Cold JVMs put the hot producer 2 s behind before any fault, or 5 s on three cores, and the killed controller adds about 3.5 s.
+
+**Cost.** One idle thread. A node whose host freezes it for a third of two or three seconds on end loses its journals for a while.
 
 **Tests.** `FaultTest`, unchanged; `FreezeMeterTest`; `SaturationTest.aNodeThatKnowsItKeepsFreezing…`. The loads in real time have no test of their own.

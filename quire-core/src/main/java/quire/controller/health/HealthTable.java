@@ -143,7 +143,8 @@ public final class HealthTable {
                 List<NodeCondition> certain = new ArrayList<>(readings.faultsOf(node.id()));
                 boolean isOnFullLink = fullLinks.touch(node.id());
                 // If most nodes carry more with room to spare, its card is at fault, and not its load.
-                boolean isNarrow = isOnFullLink && !isSlowToReceive(node, topology) && carriesLessThanMost(node, topology);
+                boolean isNarrow =
+                        isOnFullLink && !isSlowToReceive(node, topology) && carriesLessThanMost(node, topology);
                 if (isNarrow && fullLinks.areFaultOf(node.id(), topology)) {
                     signs.put(NodeCondition.SLOW_ANSWERS, 1.0);
                     certain.add(NodeCondition.SLOW_ANSWERS);

@@ -17,7 +17,8 @@ class PingAfterASilenceTest {
         cluster.healAndSettle();
         SimulatedNode node = cluster.node(4);
         var metadata = cluster.network().holdMetadataFor(node);
-        var pings = cluster.network().hold(sent -> sent.to() == node.id() && sent.message() instanceof ControlMessage.Ping);
+        var pings =
+                cluster.network().hold(sent -> sent.to() == node.id() && sent.message() instanceof ControlMessage.Ping);
         cluster.runFor(ofSeconds(5));
 
         pings.close();

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
@@ -64,7 +64,8 @@ class SaturationTest {
 
     @ParameterizedTest
     @CsvSource({"0, SLOW_ANSWERS", "700, HEALTHY"})
-    void aNodeWhoseLinksAreFullThoughTheOthersCarryFarMoreIsDemotedUnlessItLacksCpu(int waitMillis, NodeCondition verdict) {
+    void aNodeWhoseLinksAreFullThoughTheOthersCarryFarMoreIsDemotedUnlessItLacksCpu(
+            int waitMillis, NodeCondition verdict) {
         busy.reportWaitsForCpu(ofMillis(waitMillis));
         fillLinks(partitions);
 
