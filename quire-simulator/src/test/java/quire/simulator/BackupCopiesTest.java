@@ -85,7 +85,7 @@ class BackupCopiesTest {
 void theFirstCopyOfATopicThatHasBecomeCompactedHoldsUpNoNeighboursBackup() {
 SimulatedPartition table = cluster.createPartition("bank.table");
 table.moveTo(orders.journal());
-fill(table, 600);
+fill(table, 2000);
 cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
 cluster.delayBucket(ofMillis(70), ofMillis(80));
 cluster.administer(new AdminCommand.ConfigureTopic(table.topic().number(), Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"), List.of()));
