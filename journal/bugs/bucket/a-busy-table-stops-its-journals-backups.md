@@ -15,6 +15,6 @@
 from beginning while the copying gains, and never while the bucket fails.
 
 **What remains.** If the previous backup had the partition's messages from the map, as after a restore or a change of policy, and they have been cleaned since, it can't be carried over. The journal's manifest then waits for
-that one copy. While a table is late, the cluster's stated time is the table's, though other topics reach further.
+that one copy. A simulated change of policy didn't show this, so it is known only from the code. While a table is late, the cluster's stated time is the table's, though other topics reach further.
 
 **Test.** `BackupCopiesTest.aTableThatIsCleanedFasterThanItIsCopiedHoldsUpNoNeighboursBackupAndIsSavedToo`.

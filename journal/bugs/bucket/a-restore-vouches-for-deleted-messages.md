@@ -22,5 +22,5 @@ An independent test of this fix found that any `retention.bytes` excused deletio
 **What it can't see.** A topic that is made and deleted between two backups, if those are 0.2.0's or the journal's leader has restarted since. In the same cases the unsaved bytes are estimated, so a small
 DeleteRecords in a busy topic near its size limit passes for expiry.
 
-**Test.** `RestorePlanTest`, whose seeded case mixes deletions, cleanings, moves, restarts and wrong clocks. In 250 seeds nothing was missing unnamed. One showed that `--as-of` among wrong clocks can fall on both
+**Test.** `RestorePlanTest`, whose seeded case mixes deletions, cleanings, moves, restarts and wrong clocks. In 250 seeds nothing was missing unnamed. Without the search, 8 of its 40 seeds fail. One showed that `--as-of` among wrong clocks can fall on both
 sides of a compacted partition's move, which the plan names too.

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,25 +80,28 @@ class BackupCopiesTest {
     }
 
     @Test
-@ExpectedToFail(value = "The previous backup had its messages from the map, so it can't stay as it was", withExceptions = AssertionError.class)
-void theFirstCopyOfATopicThatHasBecomeCompactedHoldsUpNoNeighboursBackup() {
-SimulatedPartition table = cluster.createPartition("bank.table");
-table.moveTo(orders.journal());
-fill(table, 2000);
-cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
-cluster.delayBucket(ofMillis(70), ofMillis(80));
-cluster.administer(new AdminCommand.ConfigureTopic(table.topic().number(), Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"), List.of()));
-for (int step = 0; step < 24; step++) {
-table.produce("counter=" + step).awaitAcknowledged();
-orders.produce("order " + step).awaitAcknowledged();
-cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
-}
-Remains remains = Remains.of(cluster);
+    void theFirstCopyOfATopicThatHasBecomeCompactedHoldsUpNoNeighboursBackup() {
+        SimulatedPartition table = cluster.createPartition("bank.table");
+        table.moveTo(orders.journal());
+        fill(table, 2000);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                table.topic().number(),
+                Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"),
+                List.of()));
+        for (int step = 0; step < 24; step++) {
+            table.produce("counter=" + step).awaitAcknowledged();
+            orders.produce("order " + step).awaitAcknowledged();
+            cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
+        }
+        Remains.Restored restored = restore();
 
-assertThat(read(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll), orders)).hasSizeGreaterThan(24 - 10);
-}
+        assertThat(read(restored, orders)).hasSizeGreaterThan(24 - 10);
+        assertThat(read(restored, table)).hasSizeGreaterThanOrEqualTo(2000);
+    }
 
-@Test
+    @Test
     void aCopyThatTheBucketLosesIsMadeAgainEvenInAnIdleCluster() {
         SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
         fill(table, 6);

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -248,30 +248,34 @@ class RestorePlanTest {
     }
 
     @Test
-void aTopicThatIsMadeAndDeletedBetweenTwoBackupsIsNamed() { assertAShortLivedTopicIsNamed(2); }
+    void aTopicThatIsMadeAndDeletedBetweenTwoBackupsIsNamed() {
+        assertAShortLivedTopicIsNamed(2);
+    }
 
-@Test
-@ExpectedToFail(value = "Backups of cluster version 1 have no trace of it", withExceptions = AssertionError.class)
-void aTopicThatIsMadeAndDeletedBetweenTwoBackupsOfTheFirstVersionIsNamed() { assertAShortLivedTopicIsNamed(1); }
+    @Test
+    @ExpectedToFail(value = "Backups of cluster version 1 have no trace of it", withExceptions = AssertionError.class)
+    void aTopicThatIsMadeAndDeletedBetweenTwoBackupsOfTheFirstVersionIsNamed() {
+        assertAShortLivedTopicIsNamed(1);
+    }
 
-private void assertAShortLivedTopicIsNamed(int version) {
-SimulatedCluster old = startAtVersion(version);
-SimulatedPartition other = old.createPartition("shop.other");
-writeFor(2 * PERIOD_MILLIS, other);
-old.bucket().refuse(key -> key.startsWith("backup/"));
-SimulatedPartition brief = old.createPartition("shop.brief");
-writeFor(2 * PERIOD_MILLIS, brief, other);
-old.bucket().refuse(_ -> true);
-writeFor(PERIOD_MILLIS, other);
-deleteTopic(brief);
-writeFor(PERIOD_MILLIS, other);
-old.bucket().refuse(key -> !key.startsWith("backup/"));
-writeFor(PERIOD_MILLIS, other);
+    private void assertAShortLivedTopicIsNamed(int version) {
+        SimulatedCluster old = startAtVersion(version);
+        SimulatedPartition other = old.createPartition("shop.other");
+        writeFor(2 * PERIOD_MILLIS, other);
+        old.bucket().refuse(key -> key.startsWith("backup/"));
+        SimulatedPartition brief = old.createPartition("shop.brief");
+        writeFor(2 * PERIOD_MILLIS, brief, other);
+        old.bucket().refuse(_ -> true);
+        writeFor(PERIOD_MILLIS, other);
+        deleteTopic(brief);
+        writeFor(PERIOD_MILLIS, other);
+        old.bucket().refuse(key -> !key.startsWith("backup/"));
+        writeFor(PERIOD_MILLIS, other);
 
-assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
-}
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+    }
 
-@Test
+    @Test
     void expiryCleaningAndEarlierDeletionsAreNoReasonToRefuseARestore() {
         SimulatedCluster old = start(1);
         SimulatedPartition[] partitions = {
