@@ -328,6 +328,7 @@ public final class Redrive {
                     maxStepBytes = dueBytes / 2;
                 } else {
                     targets.remove(origin);
+                    maxStepBytes = MAX_STEP_BYTES;
                     refusals.add("%s refuses the letter at offset %d of %s. %s"
                             .formatted(origin, offsets.first(), partition, e.getMessage()));
                 }
