@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quire.model.entry.SealedPiece;
+import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.storage.Replica;
 
@@ -26,13 +27,14 @@ record AcrossSwaps(Replica replica) {
             Predicate<T> holdsAnyway,
             CompletableFuture<T> result) {
         int copyBefore = lastCopyOf(pieceId);
-        Partition held = replica.state().partition(pieceId);
+        JournalState before = replica.state();
+        Partition held = before.partition(pieceId);
         long startBefore = replica.state().startOffset(pieceId);
         CompletableFuture<T> asked = question.get();
         result.whenComplete((_, _) -> asked.cancel(false));
         asked.whenComplete((answer, failure) -> {
             boolean isInDoubt = !result.isDone() && (failure != null || !holdsAnyway.test(answer));
-            if (isInDoubt && held != null && wasFreedBySuccessor(held, startBefore)) {
+            if (isInDoubt && held != null && wasFreedBySuccessor(before, held, startBefore)) {
                 result.completeExceptionally(failure != null ? failure : new IOException("the partition has moved on"));
             } else if (isInDoubt && lastCopyOf(pieceId) != copyBefore) {
                 ask(pieceId, question, holdsAnyway, result);
@@ -45,11 +47,13 @@ record AcrossSwaps(Replica replica) {
     }
 
     /** Only the successor knows whether it has deleted the messages or copied them. A copied state may skip the seal. */
-    private boolean wasFreedBySuccessor(Partition held, long startBefore) {
+    private boolean wasFreedBySuccessor(JournalState before, Partition held, long startBefore) {
         Partition now = replica.state().partition(held.id());
-        return now == null
-                || ((held.piece().sealed() || now.piece().sealed())
-                        && (now != held || now.startOffset() != startBefore));
+        if (now == null) {
+            // An open piece leaves its own state only with its topic.
+            return held.piece().sealed() || replica.state() != before;
+        }
+        return (held.piece().sealed() || now.piece().sealed()) && (now != held || now.startOffset() != startBefore);
     }
 
     private int lastCopyOf(long pieceId) {
