@@ -3,6 +3,8 @@
 
 This entry is of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
 
+The product doesn't do this. A later trial [paced the uploads instead](../bugs/replication/uploads-starve-the-engine.md).
+
 **Problem.** `FaultTest`'s case with a bucket failed in 4 of 7 runs on four cores, with hot writes waiting up to 16 s.
 
 **A wrong guess** was that hot partitions moved too late. The history shows each of them getting exactly 15 messages for each round trip: five requests of three messages.
