@@ -13,7 +13,7 @@ A recorded check on saturated cores had seen the same verdict, `broken_links`, r
 | Each tenant could add one batch of any size to a full window | Batches over 64 KiB share one bound, in turns |
 | Consumers of fresh messages didn't count as load | They do |
 | Waits for a core looked like illness | Nodes report them, and twice the longest is excused |
-| A controller that was itself paused couldn't see who had been silent. This one is from reading | It excuses all links after a pause |
+| A controller that was itself paused couldn't see who had been silent. This one is from reading, and no test shows it | It excuses all links after a pause |
 | A starting node answers no entries until it has loaded its replicas | Its time to connect runs from the end of that |
 
 **Mistakes on the way.**

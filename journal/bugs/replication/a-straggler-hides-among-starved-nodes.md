@@ -16,7 +16,7 @@ The meter now starts sooner, and the controller acts on its second report: 2.4 s
 **Tried.** The optimising compiler at `nice` 10: on three cores, the longest waits were 12.1 and 10.3 s with it, and 9.6 and 10.3 s without.
 
 **Left.** The case has little margin. Cold JVMs put the hot producer 2 s behind before any fault, or 5 s on three cores, and the killed controller adds about 3.5 s.
-On three cores, the final code waited 9.7 and 12.7 s.
+On three cores, two runs waited 9.7 and 12.7 s. In the second the verdict took 9 s, probably because waits for a core hid the freezes, so their limit went from 30% to 20%.
 
 **Cost.** One idle thread. A node whose host freezes it for a third of two or three seconds on end loses its journals for a while.
 

@@ -17,7 +17,7 @@ final class FreezeMeter {
     private static final long LATE_SPAN_NANOS = 520_000_000;
     private static final long TRIAL_NANOS = 1_000_000_000;
     private static final long NAP_NANOS = 10_000_000;
-    private static final double MOST_FROZEN_PART = 0.3;
+    private static final double MOST_FROZEN_PART = 0.2;
 
     private final Executor thread;
     private final DoubleSupplier trial;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quire.feature.moves.protocol.MoveMessage;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Move;
@@ -99,11 +100,12 @@ class FragileWriterTest {
     @Test
     void followersReportAPlainWriterWhoseLeaderDiedBeforeItCould() {
         first.produce(Attempt.Content.idempotent("order", 0, 0)).awaitAcknowledged();
-        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(2));
         var leader = first.leader();
+        cluster.network().hold(sent -> sent.from() == leader.id() && sent.message() instanceof MoveMessage.WritersSeen);
 
         first.produce("plain").awaitAcknowledged();
-        leader.restart();
+        leader.kill();
         cluster.healAndSettle();
 
         assertThat(isMovedForBalance(first)).isFalse();

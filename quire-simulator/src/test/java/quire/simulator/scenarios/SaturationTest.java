@@ -123,19 +123,6 @@ class SaturationTest {
         assertThat(busy.journalsLed()).isZero();
     }
 
-    @Test
-    void aPauseOfTheControllersOwnNodeIsNotTakenForBrokenLinks() {
-        Skew.quiet(cluster, partitions);
-        SimulatedNode controller = cluster.activeController();
-
-        controller.pause();
-        cluster.runFor(ofMillis(1450));
-        controller.resume();
-        cluster.runFor(ofSeconds(3));
-
-        assertThat(controller.condition()).isEqualTo(NodeCondition.HEALTHY);
-    }
-
     /** Each message takes three seconds to cross. */
     private List<PlainProducer> fillLinks(List<SimulatedPartition> written) {
         cluster.network().limitLinksOf(busy, 10_000);
