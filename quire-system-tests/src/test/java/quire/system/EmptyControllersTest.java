@@ -2,16 +2,19 @@ package quire.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All the controllers start on empty folders, as when their volumes don't mount, while another node goes on running. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -86,6 +89,32 @@ class EmptyControllersTest {
 
         awaitReason("their cluster may have others by now");
         assertThat(cluster.quire("status").out()).doesNotContain("--cluster-id");
+    }
+
+    @Test
+    @ExpectedToFail("no node that the empty seeds reach knows of that quorum, so they take the operator's word")
+    void aTakeOverIsRefusedWhileAQuorumThatNoCallerKnowsOfIsOutOfReach() throws IOException {
+        String id = new ObjectMapper()
+                .readTree(cluster.node(1).get("/api/cluster").body())
+                .path("clusterId")
+                .asText();
+        cluster.node(4).terminate();
+        List<NodeProcess> later = List.of(cluster.addNode(), cluster.addNode());
+        later.forEach(NodeProcess::awaitReady);
+        cluster.quire("controller", "set", "1,5,6").checked();
+        later.forEach(NodeProcess::pause);
+        for (NodeProcess seed : cluster.controllerNodes()) {
+            seed.kill();
+            Directories.delete(seed.data());
+        }
+        cluster.node(4).start();
+        Await.until("it runs", LIMIT, () -> cluster.node(4).get("/health/live").statusCode() == 200);
+        cluster.startStopped();
+        awaitReason("their cluster may have others by now");
+
+        assertThat(cluster.quire("controller", "accept-loss", "--cluster-id", id, "--yes")
+                        .err())
+                .contains("nor one that they could take over");
     }
 
     @Test
