@@ -190,6 +190,22 @@ class MovingPartitionTest {
     }
 
     @Test
+    void aListingOfSizesDoesNotWaitForAMoveThatBeganAfterIt() {
+        write(producer, ORDERS, 0, batch("paid"));
+        write(producer, ORDERS, 1, batch("paid"));
+        Route route = node.broker.beginMove(topic, 1, 0);
+        long lookups = node.broker.leadershipLookups.get();
+        consumer.send(new DescribeLogDirsRequestData().setTopics(null));
+        await("it has looked at both partitions", () -> node.broker.leadershipLookups.get() > lookups + 1);
+
+        node.broker.beginMove(topic, 0, 1);
+        node.broker.finishMove(route);
+
+        var folder = consumer.receive(DescribeLogDirsResponseData.class).results().getFirst();
+        assertThat(folder.topics().getFirst().partitions()).hasSize(2);
+    }
+
+    @Test
     void aListingOfSizesIsRefusedRatherThanLeaveOutAPartitionThatDoesNotArrive() {
         write(producer, ORDERS, 0, batch("paid"));
         node.broker.beginMove(topic, 0, 1);

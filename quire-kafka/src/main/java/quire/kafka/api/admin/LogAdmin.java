@@ -1,5 +1,9 @@
 package quire.kafka.api.admin;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -69,7 +73,7 @@ public record LogAdmin(PartitionLocator directory) {
     private CompletableFuture<DescribeLogDirsResponseData> describe(
             RequestContext context, DescribeLogDirsRequestData request) {
         context.requireIntendedNode();
-        return new LogAdmin(directory.seenBy(context.caller())).sizes(request, context.executor(), WAITS_FOR_ARRIVALS);
+        return new LogAdmin(directory.seenBy(context.caller())).sizes(request, context.executor());
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
@@ -145,60 +149,62 @@ public record LogAdmin(PartitionLocator directory) {
      * A partition that is between two pieces has no size yet, so the answer waits for those that are coming here. If they don't, it
      * is refused as any listing that would be incomplete is, and the client asks again.
      */
-    private CompletableFuture<DescribeLogDirsResponseData> sizes(
-            DescribeLogDirsRequestData request, Executor executor, int waitsLeft) {
-        List<PartitionLocator.Question> arriving = new ArrayList<>();
+    private CompletableFuture<DescribeLogDirsResponseData> sizes(DescribeLogDirsRequestData request, Executor executor) {
+        Map<String, DescribeLogDirsTopic> sizes = new LinkedHashMap<>();
         return directory
-                .whenCurrent(() -> sizesNow(request, arriving::add), executor)
-                .thenCompose(sizes -> {
-                    if (arriving.isEmpty()) {
-                        return CompletableFuture.completedFuture(sizes);
-                    }
-                    if (waitsLeft == 0) {
-                        throw new StaleMetadataException("a partition that this node is to lead has no size yet");
-                    }
-                    return directory
-                            .awaitArrivals(arriving, executor)
-                            .thenCompose(_ -> sizes(request, executor, waitsLeft - 1));
-                });
+                .whenCurrent(() -> addSizes(questionsIn(request), sizes), executor)
+                .thenCompose(arriving -> addOnArrival(arriving, sizes, executor, WAITS_FOR_ARRIVALS))
+                .thenApply(_ -> new DescribeLogDirsResponseData()
+                        .setResults(List.of(
+                                new DescribeLogDirsResult().setLogDir(LOG_DIR).setTopics(new ArrayList<>(sizes.values())))));
     }
 
-    /** Lists the partitions that this node leads, so a sum over all nodes counts each message once. */
-    private DescribeLogDirsResponseData sizesNow(
-            DescribeLogDirsRequestData request, Consumer<PartitionLocator.Question> arriving) {
-        var folder = new DescribeLogDirsResult().setLogDir(LOG_DIR);
-        if (request.topics() == null) {
-            directory
-                    .topics()
-                    .forEach(topic ->
-                            addSizes(topic.name(), IntStream.range(0, topic.partitionCount()), folder, arriving));
-        } else {
-            request.topics()
-                    .forEach(topic -> addSizes(
-                            topic.topic(), topic.partitions().stream().mapToInt(Integer::intValue), folder, arriving));
+    /** It doesn't look for further arrivals, or a steady stream of moves would keep it from ever answering. */
+    private CompletableFuture<Void> addOnArrival(
+            List<PartitionLocator.Question> arriving,
+            Map<String, DescribeLogDirsTopic> sizes,
+            Executor executor,
+            int waitsLeft) {
+        if (arriving.isEmpty()) {
+            sizes.values().forEach(topic -> topic.partitions().sort(Comparator.comparingInt(DescribeLogDirsPartition::partitionIndex)));
+            return CompletableFuture.completedFuture(null);
         }
-        return new DescribeLogDirsResponseData().setResults(List.of(folder));
+        if (waitsLeft == 0) {
+            throw new StaleMetadataException("a partition that this node is to lead has no size yet");
+        }
+        return directory
+                .awaitArrivals(arriving, executor)
+                .thenComposeAsync(_ -> addOnArrival(addSizes(arriving.stream(), sizes), sizes, executor, waitsLeft - 1), executor);
     }
 
-    private void addSizes(
-            String topic,
-            IntStream indexes,
-            DescribeLogDirsResult folder,
-            Consumer<PartitionLocator.Question> arriving) {
-        var sizes = new DescribeLogDirsTopic().setName(topic);
-        indexes.forEach(index -> {
-            var question = new PartitionLocator.Question(PartitionRef.named(topic, index), PartitionLocator.NO_EPOCH);
-            if (directory.locate(question.partition(), PartitionLocator.NO_EPOCH) instanceof Location.Here here) {
-                sizes.partitions()
+    private Stream<PartitionLocator.Question> questionsIn(DescribeLogDirsRequestData request) {
+        return request.topics() == null
+                ? directory.topics().stream()
+                        .flatMap(topic -> questionsAbout(topic.name(), IntStream.range(0, topic.partitionCount()).boxed()))
+                : request.topics().stream().flatMap(topic -> questionsAbout(topic.topic(), topic.partitions().stream()));
+    }
+
+    private static Stream<PartitionLocator.Question> questionsAbout(String topic, Stream<Integer> indexes) {
+        return indexes.map(
+                index -> new PartitionLocator.Question(PartitionRef.named(topic, index), PartitionLocator.NO_EPOCH));
+    }
+
+    /** Lists the partitions that this node leads, so a sum over all nodes counts each message once. Returns those that are arriving. */
+    private List<PartitionLocator.Question> addSizes(
+            Stream<PartitionLocator.Question> questions, Map<String, DescribeLogDirsTopic> sizes) {
+        List<PartitionLocator.Question> arriving = new ArrayList<>();
+        questions.forEach(question -> {
+            PartitionRef partition = question.partition();
+            if (directory.locate(partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here) {
+                sizes.computeIfAbsent(here.topic().name(), name -> new DescribeLogDirsTopic().setName(name))
+                        .partitions()
                         .add(new DescribeLogDirsPartition()
-                                .setPartitionIndex(index)
+                                .setPartitionIndex(partition.index())
                                 .setPartitionSize(here.journal().retainedBytes(here.pieceId())));
-            } else if (directory.routeIfExpectedHere(question.partition(), PartitionLocator.NO_EPOCH) != null) {
-                arriving.accept(question);
+            } else if (directory.routeIfExpectedHere(partition, PartitionLocator.NO_EPOCH) != null) {
+                arriving.add(question);
             }
         });
-        if (!sizes.partitions().isEmpty()) {
-            folder.topics().add(sizes);
-        }
+        return arriving;
     }
 }
