@@ -54,7 +54,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [checking-credentials](decisions/checking-credentials.md): operators fail closed, certificates fail to the old ones
 - [group-limits](decisions/group-limits.md): quotas, a budget and fair turns for groups, and holding their state once
 - [ids-that-count-no-neighbours](decisions/ids-that-count-no-neighbours.md): topic ids are random, producer ids rise with time, and made-up salts have both shapes
-- [messages-of-8-mib](decisions/messages-of-8-mib.md): reads reserve by a topic's highest limit; quiet neighbours still miss their p99
+- [messages-of-8-mib](decisions/messages-of-8-mib.md): reads reserve by a topic's highest limit; quiet neighbours' old reads still miss their p99
 - [screening-requests](decisions/screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
 - [shares-of-the-front-end](decisions/shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
 
@@ -103,10 +103,12 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [a-restore-is-an-accepted-loss](decisions/a-restore-is-an-accepted-loss.md): each journal loads its own manifest, and the audit finds the routes
 - [aborts-without-an-annex](decisions/aborts-without-an-annex.md): a partition lists its newest and longest aborts, and scans for the rest; no annex, and no stored fence
+- [cheap-uploads](decisions/cheap-uploads.md): one checksum that a trial shows the server to check, large writes, and the SDK's signer without its client
 - [compaction](decisions/compaction.md): compaction writes a copy through the journal, and lists it as a piece with a negative number
 - [erasing-deleted-topics](decisions/erasing-deleted-topics.md): a deadline for a deleted topic's messages to leave the disks
 - [finding-dead-bytes](decisions/finding-dead-bytes.md): knowing how live a file is without scanning partitions
 - [index-runs-or-rocksdb](decisions/index-runs-or-rocksdb.md): why the index is our own
+- [listing-a-journal-for-its-backup](decisions/listing-a-journal-for-its-backup.md): a few pieces at a time, and again those that change, so the manifest is still of one position
 - [millions-of-partitions](decisions/millions-of-partitions.md): What stopped a node for seconds at millions of partitions: whole checkpoints, starting, and passes that all journals make at once
 - [objects-in-the-bucket](decisions/objects-in-the-bucket.md): one row type for directories, block tables and the map, and checksums that cover the place
 - [one-log-per-node](decisions/one-log-per-node.md): one flush for all of a node's journals
@@ -157,6 +159,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Threads and CPU
 
 - [a-loop-for-hot-links](decisions/a-loop-for-hot-links.md): hot connections leave the engine's thread when it is full; hot entries gather when CPU is short
+- [a-starved-engine-goes-first](decisions/a-starved-engine-goes-first.md): slow acknowledgements, not late moves, stalled the campaign with a bucket
 - [a-window-that-sizes-itself](decisions/a-window-that-sizes-itself.md): how much one tenant may have uncommitted
 - [backlogs-and-the-event-loop](decisions/backlogs-and-the-event-loop.md): why a replay delayed its neighbours
 - [cheaper-background-work](decisions/cheaper-background-work.md): searches of the index, shared confirmations, shorter checkpoints and fewer surveys
@@ -167,6 +170,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [one-engine-thread](decisions/one-engine-thread.md): one thread for all of a node's journals
 - [pacing-bulk-bytes](decisions/pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
 - [shortening-the-tail](decisions/shortening-the-tail.md): long turns were traced to checkpoints, shedding and the kernel's scheduler; each is now spread out or asked to wait
+- [starved-nodes-and-rounds](decisions/starved-nodes-and-rounds.md): a node measures its wait for a core outside rounds too; profiles of thirty nodes, single messages and bulk
 - [working-in-rounds](decisions/working-in-rounds.md): a busy node flushes once in 0.9 ms, and whole client loops move onto the engine's thread while it has time
 
 ## Experiments
@@ -184,6 +188,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [cost-of-security](experiments/cost-of-security.md): what TLS and logins cost
 - [cost-of-the-safeguards](experiments/cost-of-the-safeguards.md): the standard workload's CPU before and after
 - [cost-with-a-shorter-tail](experiments/cost-with-a-shorter-tail.md): three pairs of runs against 27be2b82, one search each on thirty nodes, and neighbours
+- [each-pacing-loop-on-and-off](experiments/each-pacing-loop-on-and-off.md): rounds and guest loops earn their place; the backlog's pace showed no gain; no request stands out against 27be2b82
 - [failover-with-the-pool](experiments/failover-with-the-pool.md): a benchmark that waited for empty journals, and stalls before and after partitions could move
 - [figures-for-moving-partitions](experiments/figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
 - [idle-tenants](experiments/idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
@@ -193,7 +198,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [runs-for-rates](experiments/runs-for-rates.md): each run behind the published rates, on one machine and on thirty
 - [runs-for-restarts](experiments/runs-for-restarts.md): each run behind the published stalls: kills, pauses, cuts, rolling restarts and resizing
 - [runs-for-storage](experiments/runs-for-storage.md): disk use, recovery, backlogs, rebuilds and full disks, with every run
+- [speed-work-after-0.2.0](experiments/speed-work-after-0.2.0.md): it failed its tests, so only its fixes are in the product; the rest is a patch
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
+- [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
+- [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
@@ -216,6 +224,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [fuzzing](experiments/fuzzing.md): those that Jazzer found
 - [hostile-tenant-review](experiments/hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
 - [independent-review](experiments/independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
+- [recorded-check-of-everything-together](experiments/recorded-check-of-everything-together.md): No loss or wrong answer in 118 faults; the door's memory grew, and healthy disks were called damaged
 - [recorded-check-of-transactions-bills-and-zones](experiments/recorded-check-of-transactions-bills-and-zones.md): No loss in 133 faults; a split holds transactions open, and faults let groups past their quota
 - [review-of-billing-quiet-commits-and-topic-settings](experiments/review-of-billing-quiet-commits-and-topic-settings.md): rewritten batches hid their retries; a deleted tenant paid for later reads
 - [review-of-controllers-tiering-and-changed-tests](experiments/review-of-controllers-tiering-and-changed-tests.md): One early expiry after an upgrade, two holes in the simulator's checker, and two weaker tests
@@ -231,6 +240,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [the-promises-checked-again](experiments/the-promises-checked-again.md): which held after the fixes, which broke, and which nobody checked
 - [the-promises-checked-as-a-service](experiments/the-promises-checked-as-a-service.md): recorded runs under faults, each promise's verdict, and what nobody checked
 - [trying-to-use-an-offset-twice](experiments/trying-to-use-an-offset-twice.md): A review of the jump after an accepted loss: one loss found and fixed, two runs under load, and the tests that changed
+- [twenty-five-thousand-schedules](experiments/twenty-five-thousand-schedules.md): Seven failed: four by the checker's mistake, one without a quorum, and two that are open
 
 ## Bugs
 
@@ -246,9 +256,13 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-restore-erases-new-tenants-bills](bugs/billing/a-restore-erases-new-tenants-bills.md): tenants that were newer than the controllers' backup lost their bills; still open if a name changed hands
 - [a-stale-node-bills-the-last-owner](bugs/billing/a-stale-node-bills-the-last-owner.md): a cut-off node added a deleted tenant's usage to its successor's bill
 - [a-straggler-erases-a-last-bill](bugs/billing/a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
+- [bills-after-a-loss-or-during-a-restore](bugs/billing/bills-after-a-loss-or-during-a-restore.md): usage after an accepted loss vanished, and an unfinished restore gave empty bills
 - [each-run-counts-usage-apart](bugs/billing/each-run-counts-usage-apart.md): each start while a node was away left a share of usage for good
 - [final-refusals-from-stale-state](bugs/billing/final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
 - [group-quota-after-a-stop](bugs/billing/group-quota-after-a-stop.md): Stopping a node failed a tenant's consumers
+- [large-requests-paid-twice](bugs/billing/large-requests-paid-twice.md): the node and the quota's keeper both collected the debt
+- [many-producers-passed-the-quota](bugs/billing/many-producers-passed-the-quota.md): a request was charged only once it had been read
+- [no-transactional-commit-at-the-quota](bugs/billing/no-transactional-commit-at-the-quota.md): every pending offset counted as growth
 - [racing-writers-overshoot](bugs/billing/racing-writers-overshoot.md): every node took the same room in `stored-bytes` for its own
 - [reconnecting-escapes-a-rate](bugs/billing/reconnecting-escapes-a-rate.md): the first request of a connection that isn't a tenant's never waited for a debt
 - [refused-writes-were-billed](bugs/billing/refused-writes-were-billed.md): a tenant paid for every retry while a disk was full or a journal was down
@@ -262,6 +276,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [usage-on-an-old-disk](bugs/billing/usage-on-an-old-disk.md): a node on an old copy of its disk overwrote the usage that its keepers had
 - [usage-uncopied-on-a-full-disk](bugs/billing/usage-uncopied-on-a-full-disk.md): a start on a full disk, with a node away, left new counts without a copy
 
+### Clients, groups and tenants
+
+- [a-negative-commit-breaks-group-commands](bugs/groups/a-negative-commit-breaks-group-commands.md): a group that kafkajs had reset couldn't be described or moved
+- [kafkajs-stops-at-the-quota-of-connections](bugs/security/kafkajs-stops-at-the-quota-of-connections.md): it takes a close in the middle of SASL for a failed login
+
 ### Commands and deployment
 
 - [a-dry-run-audited-as-done](bugs/commands/a-dry-run-audited-as-done.md): a tenant could log a change that never happened
@@ -274,36 +293,69 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [commands-that-failed-quietly](bugs/commands/commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else
 - [consume-quits-on-a-frozen-coordinator](bugs/commands/consume-quits-on-a-frozen-coordinator.md): one commit used up the whole deadline
 - [escapes-with-redirected-input](bugs/commands/escapes-with-redirected-input.md): `quire consume` passed a tenant's escapes to a terminal
+- [mirrormaker-could-not-change-settings](bugs/commands/mirrormaker-could-not-change-settings.md): deleting an unknown setting refused the whole change
 - [native-libraries-that-do-not-load](bugs/commands/native-libraries-that-do-not-load.md): Native libraries that don't load lost a topic, and had sound batches called invalid
 - [quire-consume-after-a-loss](bugs/commands/quire-consume-after-a-loss.md): it committed without epochs, and its next run skipped new messages
 - [restarts-under-systemd](bugs/commands/restarts-under-systemd.md): five quick exits could have been the last
 - [sigterm-during-the-start](bugs/commands/sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [small-things-for-operators](bugs/commands/small-things-for-operators.md): a stack trace for early data, another for a deleted topic, and wrong versions in the documents
+- [the-console-refuses-rightful-logins](bugs/commands/the-console-refuses-rightful-logins.md): one with only a SHA-512 password, and a consumer that looked at its topic's partitions
+- [the-console-says-what-is-not-so](bugs/commands/the-console-says-what-is-not-so.md): it hid most of a compacted topic, reset fewer partitions than it said, and showed wrong figures
+- [the-door-does-not-recover](bugs/commands/the-door-does-not-recover.md): it locked an address out, never repeated a failed reload, and left an HAProxy behind
+- [the-moving-guide-left-messages-behind](bugs/commands/the-moving-guide-left-messages-behind.md): it never compared the two clusters
 - [until-end-of-a-deleted-topic](bugs/commands/until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
 - [up-on-a-running-cluster](bugs/commands/up-on-a-running-cluster.md): it saved settings without applying them
 
 ### Consumer groups and queues
 
+- [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): open: a shard that loaded during a connection's silence doubts its commit
 - [a-full-queue-lowers-commits](bugs/groups/a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-java-member-repeats-an-old-commit](bugs/groups/a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
+- [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
 - [a-refusal-in-mid-rebalance-is-ignored](bugs/groups/a-refusal-in-mid-rebalance-is-ignored.md): A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss
+- [acceptance-failed-yet-took-effect](bugs/queues/acceptance-failed-yet-took-effect.md): A repeat is confirmed, or is told that the outcome is unknown
+- [an-offset-expires-under-an-open-transaction](bugs/groups/an-offset-expires-under-an-open-transaction.md): open: after the abort, the group has no offset
 - [an-unloaded-group-says-carry-on](bugs/groups/an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
 - [an-upgrade-during-a-rebalance](bugs/groups/an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
+- [backed-off-jobs-filled-the-heap](bugs/queues/backed-off-jobs-filled-the-heap.md): The queues' budget ignored the heap, and a range took four times its weight
+- [cleaning-removes-unfinished-jobs](bugs/groups/cleaning-removes-unfinished-jobs.md): a later message with the same key replaced a job that no worker had finished
 - [crowded-shard-never-loads](bugs/groups/crowded-shard-never-loads.md): Three tenants made a shard of groups unloadable
+- [delayed-queue-missed-a-job](bugs/queues/delayed-queue-missed-a-job.md): Only a waiting fetch let a write start a sweep
+- [delayed-queue-repeated-an-accepted-job](bugs/queues/delayed-queue-repeated-an-accepted-job.md): An empty read was taken to end at offset 0
+- [deleted-group-came-back-after-a-loss](bugs/queues/deleted-group-came-back-after-a-loss.md): Only the coordinator can tell a lost queue from a deleted one
+- [deleted-group-left-queues](bugs/queues/deleted-group-left-queues.md): A start that half failed was recorded nowhere
 - [deposed-coordinator-says-carry-on](bugs/groups/deposed-coordinator-says-carry-on.md): A deposed coordinator told its members to carry on
+- [job-dated-1969-stopped-its-queue](bugs/queues/job-dated-1969-stopped-its-queue.md): Kafka's builder refuses negative timestamps, which Produce admits
+- [job-in-the-bucket-stopped-local-ones](bugs/queues/job-in-the-bucket-stopped-local-ones.md): Old messages are served only just after the bucket has answered
+- [jobs-were-dropped-by-default](bugs/queues/jobs-were-dropped-by-default.md): The default limit of five deliveries is gone, and failing jobs come alone and take turns
+- [letter-that-cannot-be-written](bugs/queues/letter-that-cannot-be-written.md): Letters have room for their headers, and dying messages keep no new one out
 - [listing-after-a-whole-restart](bugs/groups/listing-after-a-whole-restart.md): A listing left groups out after all the nodes had restarted
 - [listing-leaves-groups-out](bugs/groups/listing-leaves-groups-out.md): A listing of groups left groups out
+- [long-lock-ended-after-ten-minutes](bugs/queues/long-lock-ended-after-ten-minutes.md): Idle connections were closed, and their locks with them
+- [lost-metadata-reverted-queue-settings](bugs/queues/lost-metadata-reverted-queue-settings.md): The safer value of each setting is kept
+- [one-message-ended-every-node](bugs/queues/one-message-ended-every-node.md): Kafka's parser built 20 million headers; queues now copy records as bytes
+- [overlapping-deletion-lost-jobs](bugs/queues/overlapping-deletion-lost-jobs.md): Joins, resets and deletions of one group no longer overlap
+- [redrive-committed-an-aborted-job](bugs/queues/redrive-committed-an-aborted-job.md): A letter now waits for its transaction, and says if that was aborted
+- [redrive-repeated-and-skipped-letters](bugs/queues/redrive-repeated-and-skipped-letters.md): Steps are saved before they are written, and repeated under the same producer id
+- [redrive-wrote-to-the-wrong-topic](bugs/queues/redrive-wrote-to-the-wrong-topic.md): Any prefix was taken for the tenant
+- [renewed-lock-was-short](bugs/queues/renewed-lock-was-short.md): A renewal kept the old duration, and the reply gave the new
+- [reset-replayed-other-partitions](bugs/queues/reset-replayed-other-partitions.md): They were taken for added partitions
 
 ### Fetches and metadata
 
+- [a-dead-follower-stalls-older-clients](bugs/reads/a-dead-follower-stalls-older-clients.md): only clients that are known to come back are referred
 - [a-deleted-name-that-was-forgotten](bugs/reads/a-deleted-name-that-was-forgotten.md): a name is forgotten only once every leader has heard of its deletion
 - [a-deleted-topic-is-still-read](bugs/reads/a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed
 - [a-deposed-leader-serves-deleted-messages](bugs/reads/a-deposed-leader-serves-deleted-messages.md): a fetch is now confirmed by a commit, the followers or the controller
+- [a-fetch-is-empty-during-a-move](bugs/reads/a-fetch-is-empty-during-a-move.md): each way of withholding records had to remember to say so, and two didn't
 - [a-fetch-repeated-old-offsets](bugs/reads/a-fetch-repeated-old-offsets.md): nothing is said of a partition that is still arriving
 - [a-leader-too-slow-to-search](bugs/reads/a-leader-too-slow-to-search.md): writes that waited for a search of a slow disk never made its leader give way
+- [a-move-shows-an-open-transaction](bugs/reads/a-move-shows-an-open-transaction.md): readers found a new piece before its transactions' row had come
+- [a-prepared-read-outlives-a-cleaning](bugs/reads/a-prepared-read-outlives-a-cleaning.md): with a bucket, deleted keys came back from a read that another consumer had left
 - [a-quiet-reader-taken-for-heavy](bugs/reads/a-quiet-reader-taken-for-heavy.md): old reads sat out the pace's rests after one of them met a pause
+- [a-reply-goes-backwards-at-a-cut-batch](bugs/reads/a-reply-goes-backwards-at-a-cut-batch.md): a reply joined a cleaned copy to the whole batch within which it ended
 - [a-reused-name-called-unknown](bugs/reads/a-reused-name-called-unknown.md): a woken leader denied a topic that existed
 - [a-session-that-changed-its-names](bugs/reads/a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
 - [a-split-keeps-clients-on-one-side](bugs/reads/a-split-keeps-clients-on-one-side.md): each side names only its own leaders, so clients wait for the other's; still open
@@ -311,52 +363,77 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-woken-node-describes-old-topics](bugs/reads/a-woken-node-describes-old-topics.md): Metadata for a named topic gave the partition count from before a pause
 - [an-abandoned-request-takes-effect-late](bugs/reads/an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name
 - [an-empty-fetch-in-a-crowd](bugs/reads/an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either
+- [an-empty-read-after-a-copied-state](bugs/reads/an-empty-read-after-a-copied-state.md): the piece had gone without being seen as sealed
 - [an-old-count-of-partitions](bugs/reads/an-old-count-of-partitions.md): and did so with no fault, just after another node had confirmed the new one
 - [closes-stall-a-healthy-journal](bugs/reads/closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away
 - [default-clients-and-a-frozen-leader](bugs/reads/default-clients-and-a-frozen-leader.md): no node can end the client's wait, so a front door does
 - [deposed-leader-keeps-clients](bugs/reads/deposed-leader-keeps-clients.md): A deposed leader kept its producers
 - [describing-all-topics-hangs](bugs/reads/describing-all-topics-hangs.md): Describing 150,000 topics never returned
 - [existing-topics-called-absent](bugs/reads/existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
+- [moves-starve-a-listing-of-sizes](bugs/reads/moves-starve-a-listing-of-sizes.md): DescribeLogDirs began again after each wait, and met new arrivals
+- [no-such-topic-while-it-is-served](bugs/reads/no-such-topic-while-it-is-served.md): a repeated deletion didn't wait for the leaders
 - [searches-at-rest](bugs/reads/searches-at-rest.md): failed searches kept a tenant's others out
 - [sizes-of-a-moving-partition](bugs/reads/sizes-of-a-moving-partition.md): listings of sizes left out a partition whose move was slow
 - [slow-readers-cut-off](bugs/reads/slow-readers-cut-off.md): Consumers on a slow link were cut off
+- [the-stable-offset-has-the-ends-epoch](bugs/reads/the-stable-offset-has-the-ends-epoch.md): ListOffsets lowered the offset for read_committed, but kept the leader's epoch
+
+### Hostile tenants and strangers
+
+- [a-tenant-ends-nodes-through-the-console](bugs/security/a-tenant-ends-nodes-through-the-console.md): a group's page handed a member's assignment to an admin client inside the node
+- [a-tenant-takes-the-whole-console](bugs/security/a-tenant-takes-the-whole-console.md): hanging up freed its place, though the work went on
 
 ### Producers
 
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
+- [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age now gives it away, though a late write can't be told
 - [a-live-producer-forgotten](bugs/producers/a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
 - [a-lowered-size-limit](bugs/producers/a-lowered-size-limit.md): a trim by the old `retention.bytes` hid a lower one
+- [a-power-cut-renews-a-timeout](bugs/producers/a-power-cut-renews-a-timeout.md): an idle journal's time went back to the entry that had opened the transaction
 - [a-producer-older-than-a-forgotten-name](bugs/producers/a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
 - [a-producer-that-returns-to-many-partitions](bugs/producers/a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
+- [a-refusal-makes-librdkafka-repeat-others](bugs/producers/a-refusal-makes-librdkafka-repeat-others.md): open: it sends unanswered batches again under a new epoch, and no node can safely tell
+- [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): open: the connection is closed, so its producer retries until it times out
+- [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
 - [a-stored-batch-refused-for-good](bugs/producers/a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [a-taken-back-sequence-waits-for-its-batch](bugs/producers/a-taken-back-sequence-waits-for-its-batch.md): Other messages wait two seconds for the batch whose sequence they took, and restamped retries carry a digest
 - [a-very-late-retry](bugs/producers/a-very-late-retry.md): a retry after a day, or after 15 minutes on a busy partition, was stored twice
+- [adding-a-partition-denies-a-new-topic](bugs/producers/adding-a-partition-denies-a-new-topic.md): it answered from the node's own catalog, without a sync
 - [an-archive-damaged-everywhere](bugs/producers/an-archive-damaged-everywhere.md): forgotten producers waited for good, and no loss could be accepted
+- [batches-refused-for-their-neighbours](bugs/producers/batches-refused-for-their-neighbours.md): the limit on decompression was the request's, and its error is final
 - [batches-that-come-after-the-sweep](bugs/producers/batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
 - [delivered-but-never-stored](bugs/producers/delivered-but-never-stored.md): a forgotten producer's second batch overtook its first, and librdkafka reported both
 - [early-is-not-out-of-order](bugs/producers/early-is-not-out-of-order.md): an answer that made librdkafka duplicate or stop
+- [find-hanging-fails](bugs/producers/find-hanging-fails.md): only leaders answered DescribeProducers
+- [kafkajs-cannot-repeat-a-transaction](bugs/producers/kafkajs-cannot-repeat-a-transaction.md): its next try looked like a repeat of the aborted batch
 - [kafkajs-drops-a-partition-from-its-retry](bugs/producers/kafkajs-drops-a-partition-from-its-retry.md): open, and why no node's answer prevents it
 - [moves-reorder-plain-producers](bugs/producers/moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
 - [other-messages-under-a-stored-sequence](bugs/producers/other-messages-under-a-stored-sequence.md): kafkajs's new messages were acknowledged as a retry, and dropped
 - [overload-moves-a-leader](bugs/producers/overload-moves-a-leader.md): a leader resigned for its own lag; now only the health table judges slowness
+- [pins-are-forgotten](bugs/producers/pins-are-forgotten.md): two ways in which balancing could still change a fragile writer's leader
 - [producer-ids-without-a-quorum](bugs/producers/producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [refused-for-an-archive](bugs/producers/refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
+- [rehoming-loses-first-writes](bugs/producers/rehoming-loses-first-writes.md): writes with acks=0 are now forwarded to the new leader
 - [retry-older-than-five-batches](bugs/producers/retry-older-than-five-batches.md): after a failover, a stock producer could be stuck
+- [sarama-was-taken-for-kafkajs](bugs/producers/sarama-was-taken-for-kafkajs.md): its rebatched retries were stored again
 - [slow-producers-cut-off](bugs/producers/slow-producers-cut-off.md): Producers on a slow link were cut off
 
 ### Recovery from a loss
 
 - [a-clock-jump-during-a-restore](bugs/recovery/a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start
+- [a-commit-across-a-loss-is-hidden-later](bugs/recovery/a-commit-across-a-loss-is-hidden-later.md): once its neighbours' aborts were unlisted, a scan took it for aborted too
 - [a-commit-in-a-forgotten-partition](bugs/recovery/a-commit-in-a-forgotten-partition.md): it stopped `group describe` and `group seek`; the lag after a loss is still open
 - [a-late-commit-hides-a-loss](bugs/recovery/a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
 - [a-loss-ends-librdkafkas-producer](bugs/recovery/a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it
+- [a-loss-excuses-gaps-in-later-topics](bugs/recovery/a-loss-excuses-gaps-in-later-topics.md): the leniency went by the journal and the cluster, never by the topic's age
 - [a-loss-of-moved-partitions-left-no-trace](bugs/recovery/a-loss-of-moved-partitions-left-no-trace.md): Commits did not go back when only the loss of moved partitions was accepted
 - [a-partition-that-starts-again](bugs/recovery/a-partition-that-starts-again.md): deleted messages came back in place of new ones
 - [a-piece-in-a-forgotten-journal](bugs/recovery/a-piece-in-a-forgotten-journal.md): a slow audit could end a hot journal's leader
 - [a-preview-without-the-forks](bugs/recovery/a-preview-without-the-forks.md): `controller accept-loss` didn't list what forked journals would give up
 - [a-preview-without-the-holes](bugs/recovery/a-preview-without-the-holes.md): lost metadata was accepted with nothing shown at stake, and a moved partition lost its start
 - [a-recall-long-after-a-loss](bugs/recovery/a-recall-long-after-a-loss.md): that rule recalled members of moved partitions for ever; now a commit says which losses it came after
+- [a-reopened-transaction-takes-the-next-ones-batches](bugs/recovery/a-reopened-transaction-takes-the-next-ones-batches.md): with only a commit marker lost, an aborted message was delivered as committed
+- [a-void-transaction-stays-open](bugs/recovery/a-void-transaction-stays-open.md): it could never commit, yet held consumers up until its timeout
 - [accept-loss-succeeded-while-they-waited](bugs/recovery/accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile
 - [consumers-without-epochs-after-a-loss](bugs/recovery/consumers-without-epochs-after-a-loss.md): Partly open: consumers that don't ask about epochs skip messages after an accepted loss
 - [decommission-and-set-aside-messages](bugs/recovery/decommission-and-set-aside-messages.md): "holds nothing now" was said of the node with the only copy
@@ -377,16 +454,20 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [a-busy-node-looked-dead](bugs/replication/a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
 - [a-fit-leader-resigns-to-a-lossy-node](bugs/replication/a-fit-leader-resigns-to-a-lossy-node.md): A fit leader resigns to a node that loses large packets
+- [a-full-link-demotes-a-healthy-node](bugs/replication/a-full-link-demotes-a-healthy-node.md): queues were taken for silence, so leaders changed and messages were repeated
 - [a-handoff-too-large-for-the-path](bugs/replication/a-handoff-too-large-for-the-path.md): a leader that can't get a handoff gives way to a follower that can
 - [a-hot-journal-that-was-not-there-yet](bugs/replication/a-hot-journal-that-was-not-there-yet.md): adding a node could end the controller's own
 - [a-leader-that-cannot-read](bugs/replication/a-leader-that-cannot-read.md): it keeps its journals, and consumers of older messages wait
 - [a-leader-whose-queries-reach-one-replica](bugs/replication/a-leader-whose-queries-reach-one-replica.md): it lost large packets, and stayed
 - [a-lossy-leader-gets-the-lead-back](bugs/replication/a-lossy-leader-gets-the-lead-back.md): A leader that can't get a handoff gives way, and gets the lead back at once
 - [a-newcomer-that-falls-behind](bugs/replication/a-newcomer-that-falls-behind.md): a move never ended if its newcomer copied more slowly than the journal grew
+- [a-ping-revives-a-deposed-leader](bugs/replication/a-ping-revives-a-deposed-leader.md): a node that nobody could dial kept a producer for 16 s
 - [a-rebuild-that-never-ended](bugs/replication/a-rebuild-that-never-ended.md): copying outlasts a change of leader, a restart, and a slow source
 - [a-running-leader-called-gone](bugs/replication/a-running-leader-called-gone.md): `quire status` misread an expired certificate
+- [a-silent-follower-hides-pieces](bugs/replication/a-silent-follower-hides-pieces.md): a listing of pieces was empty, and the fault test missed the moves that it aimed at
 - [a-slow-disk-stalls-a-moved-partition](bugs/replication/a-slow-disk-stalls-a-moved-partition.md): A partition that had just moved took no writes beside a slow disk
 - [a-state-too-large-to-send](bugs/replication/a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
+- [a-straggler-hides-among-starved-nodes](bugs/replication/a-straggler-hides-among-starved-nodes.md): a node that ran a third of the time was relieved after 80 s, and never demoted
 - [a-straggler-is-not-relieved](bugs/replication/a-straggler-is-not-relieved.md): one seed of the fault test fails
 - [a-stuck-storage-thread](bugs/replication/a-stuck-storage-thread.md): a leader whose storage thread was stuck never made way
 - [an-expired-certificate-keeps-its-journals](bugs/replication/an-expired-certificate-keeps-its-journals.md): no new client can reach what that node leads
@@ -407,17 +488,25 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [two-copies-in-one-zone](bugs/replication/two-copies-in-one-zone.md): Two copies in one zone
 - [two-cut-links-stop-a-journal](bugs/replication/two-cut-links-stop-a-journal.md): the controller fences one of the only two replicas that can work together
 - [unequal-heaps](bugs/replication/unequal-heaps.md): a leader with a large heap filled its followers' small ones with producers
+- [uploads-starve-the-engine](bugs/replication/uploads-starve-the-engine.md): slow acknowledgements, not late moves, failed the campaign with a bucket
 
 ### Security and isolation
 
+- [a-crowd-displaced-unanswered-hellos](bugs/security/a-crowd-displaced-unanswered-hellos.md): hellos now wait in borrowed places, and the latest new address goes first
+- [a-granted-right-is-refused](bugs/security/a-granted-right-is-refused.md): a node that hadn't heard of a new ACL gave an error that clients take as final
 - [a-hang-up-read-byte-by-byte](bugs/security/a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
+- [a-request-waited-for-its-own-debt](bugs/security/a-request-waited-for-its-own-debt.md): a creation of 100,000 topics got no answer in 10 s
 - [a-revocation-outlasts-lost-metadata](bugs/security/a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then
 - [a-revocation-that-a-node-cannot-hear](bugs/security/a-revocation-that-a-node-cannot-hear.md): bounded to a minute on the small side of a split
 - [a-revoked-login-at-a-woken-node](bugs/security/a-revoked-login-at-a-woken-node.md): a request's sync brought the revocation, and nothing looked
+- [a-revoked-login-returns-as-an-owner](bugs/security/a-revoked-login-returns-as-an-owner.md): rotate took a restricted login that no ACL named for a new one
 - [a-revoked-operator-at-a-woken-node](bugs/security/a-revoked-operator-at-a-woken-node.md): an old reading of the operators' file still said yes
 - [a-right-password-called-wrong](bugs/security/a-right-password-called-wrong.md): a cut-off node refused a new login for good
+- [a-salt-shows-that-a-login-exists](bugs/security/a-salt-shows-that-a-login-exists.md): open: SCRAM gives a stranger the salt and iterations that a tenant's client chose
 - [a-stream-takes-every-allowance](bugs/security/a-stream-takes-every-allowance.md): a tenant's larger batch waited for as long as its stream ran
+- [a-tab-acts-as-the-next-tenant](bugs/security/a-tab-acts-as-the-next-tenant.md): after a log-out, another tab kept its screen and took up the next session
 - [an-assignment-parsed-on-the-loop](bugs/security/an-assignment-parsed-on-the-loop.md): a SyncGroup of 16 KB held an event loop for 2.5 s
+- [denials-and-audit-lines-that-say-nothing](bugs/security/denials-and-audit-lines-that-say-nothing.md): a star in a denial, a topic deleted by id, and refusals that left no line
 - [fetches-of-one-byte](bugs/security/fetches-of-one-byte.md): small fetches that waited for an old piece filled the heap
 - [guessing-topics-through-an-upgrade](bugs/security/guessing-topics-through-an-upgrade.md): a tenant could learn which of another's topics exist
 - [honest-names-that-crowd](bugs/security/honest-names-that-crowd.md): a Metadata request for a tenant's own numbered topics was refused
@@ -436,14 +525,28 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Storage
 
 - [a-bad-sector-at-start](bugs/storage/a-bad-sector-at-start.md): one unreadable sector kept a node from ever starting
+- [a-busy-table-stops-its-journals-backups](bugs/bucket/a-busy-table-stops-its-journals-backups.md): a late partition now stays as the previous backup has it
+- [a-cap-on-retention-deletes-last-values](bugs/storage/a-cap-on-retention-deletes-last-values.md): the full-disk runbook's cap emptied Kafka Connect's tables
+- [a-crowded-partition-spares-nothing](bugs/storage/a-crowded-partition-spares-nothing.md): at 32 pieces, a cleaning took messages that were seconds old
 - [a-damaged-checkpoint-called-sound](bugs/storage/a-damaged-checkpoint-called-sound.md): `journal verify` read only the copy that recovery needs
 - [a-follower-counts-what-was-trimmed](bugs/storage/a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [a-full-laggard-stops-consumers](bugs/storage/a-full-laggard-stops-consumers.md): it can't catch up, so nobody confirms the leader once the third is down
+- [a-group-waits-for-the-bucket](bugs/bucket/a-group-waits-for-the-bucket.md): the end of an epoch is looked for on the disk first
+- [a-large-batch-ends-recovery](bugs/storage/a-large-batch-ends-recovery.md): the log's scanner took a sound batch for damage, at a restart, in the scrub and in a rebuild of the index
+- [a-large-catalog-cannot-be-restored](bugs/bucket/a-large-catalog-cannot-be-restored.md): the restore's commands were four times the size that a node sends
 - [a-leap-of-the-monotonic-clock](bugs/storage/a-leap-of-the-monotonic-clock.md): it expired young messages, and so did a clock that ran fast
+- [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
+- [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
+- [a-restore-skips-backups-from-the-future](bugs/bucket/a-restore-skips-backups-from-the-future.md): the latest rests on no clock, and times are checked against the bucket's
+- [a-restore-vouches-for-deleted-messages](bugs/bucket/a-restore-vouches-for-deleted-messages.md): backups are later than the time that they vouch for, so a restore now looks for deletions in between
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
+- [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
 - [a-trim-by-the-old-retention](bugs/storage/a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
+- [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): open: a piece can have no gap
+- [cleaned-batches-ignore-their-limits](bugs/storage/cleaned-batches-ignore-their-limits.md): survivors were packed to 256 KiB and compressed at the default level, whatever they came from
+- [cleaning-rests-on-a-backlog](bugs/storage/cleaning-rests-on-a-backlog.md): a pass that ran out of room for keys waited a second before the next
 - [damage-under-uncommitted-entries](bugs/storage/damage-under-uncommitted-entries.md): a damaged segment was never mended
 - [descriptors-of-tables](bugs/storage/descriptors-of-tables.md): a descriptor leaked for each data file
 - [files-found-at-start](bugs/storage/files-found-at-start.md): two restored disks and a power cut lost messages
@@ -451,13 +554,22 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [full-for-its-own-copies](bugs/storage/full-for-its-own-copies.md): a rewrite on a nearly full disk had quiet tenants refused, sometimes for good
 - [full-replica-never-trimmed](bugs/storage/full-replica-never-trimmed.md): a replica left out for its full disk never came back
 - [groups-took-the-checkpoints-room](bugs/storage/groups-took-the-checkpoints-room.md): on nearly full disks, commits filled what a renewal had freed, and then no deletion could be recorded
+- [messages-are-evicted-unchecked](bugs/bucket/messages-are-evicted-unchecked.md): every byte is read back after the upload and before the eviction
+- [nodes-disagree-on-the-prefix-or-key](bugs/bucket/nodes-disagree-on-the-prefix-or-key.md): nodes mark the place that they use, and most of them decide
 - [outdated-table-of-contents](bugs/storage/outdated-table-of-contents.md): a partition served another journal's batches
 - [read-errors-that-pass](bugs/storage/read-errors-that-pass.md): read errors that pass made the store delete sound files
 - [rebuilding-on-a-full-node](bugs/storage/rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
+- [replicas-without-the-bucket-evict](bugs/bucket/replicas-without-the-bucket-evict.md): an eviction waits for every replica's mark
 - [scrubbing-across-restarts](bugs/storage/scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
+- [short-retention-is-not-backed-up](bugs/bucket/short-retention-is-not-backed-up.md): they are now uploaded, unless they keep less than a restore may lose
+- [skipped-surveys-free-nothing](bugs/storage/skipped-surveys-free-nothing.md): only the head of the surveys' queue was looked at
 - [stepping-over-damage](bugs/storage/stepping-over-damage.md): stepping over one damaged message could take hours
+- [stores-that-differ-from-the-usual](bugs/bucket/stores-that-differ-from-the-usual.md): deadlines follow sizes, and a refused key holds up no other
+- [take-over-marks-the-wrong-prefix](bugs/bucket/take-over-marks-the-wrong-prefix.md): it checks the owner, and asks whether any node still runs
+- [tenants-are-not-saved-before-the-first-topic](bugs/bucket/tenants-are-not-saved-before-the-first-topic.md): only journal 0's leader saved the catalog
 - [two-full-replicas](bugs/storage/two-full-replicas.md): two full disks stopped a partition for a minute while others had room
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
+- [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
 
 ### Tests
 
@@ -471,6 +583,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-controller-out-of-reach](bugs/controller/a-controller-out-of-reach.md): a controller that kept its quorum but lost its other links fenced everybody
 - [a-drained-node-that-came-back](bugs/controller/a-drained-node-that-came-back.md): a pause undid a finished decommission
 - [a-full-disk-empties-the-term-file](bugs/controller/a-full-disk-empties-the-term-file.md): after an election on full disks, the controllers wait for an operator
+- [a-moved-cluster-does-not-come-back](bugs/controller/a-moved-cluster-does-not-come-back.md): nodes and voters that were no seeds were sought only at their old addresses
 - [a-new-cluster-takes-a-live-ones-id](bugs/controller/a-new-cluster-takes-a-live-ones-id.md): after an accepted loss, because one of its addresses had been the other's
 - [a-new-node-at-an-old-address](bugs/controller/a-new-node-at-an-old-address.md): its answer was taken for the lost node's too, and stored bytes were billed twice
 - [a-second-cluster-on-empty-folders](bugs/controller/a-second-cluster-on-empty-folders.md): empty controllers founded a new cluster beside the running nodes
@@ -480,10 +593,13 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-voter-of-the-last-format](bugs/controller/a-voter-of-the-last-format.md): an old controller's files were taken in if the store was empty
 - [a-voter-that-nobody-hears](bugs/controller/a-voter-that-nobody-hears.md): a controller that was cut off counted towards "healthy" and "safe to stop"
 - [an-empty-controller-answers-for-a-live-cluster](bugs/controller/an-empty-controller-answers-for-a-live-cluster.md): `quire status` and the bill took a new cluster's controller for a lost one
+- [an-expired-controller-is-called-absent](bugs/controller/an-expired-controller-is-called-absent.md): it went on leading over its open links, where no command could reach it
 - [changed-list-of-controllers](bugs/controller/changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain
 - [cold-start-after-a-clean-stop](bugs/controller/cold-start-after-a-clean-stop.md): After a clean stop of all nodes, no journal waits for one that stays down
 - [drained-on-a-starting-nodes-word](bugs/controller/drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
+- [empty-seeds-take-over-a-live-cluster](bugs/controller/empty-seeds-take-over-a-live-cluster.md): a zone returned empty, and the command that status offered emptied the other two
 - [power-cuts-under-the-controllers](bugs/controller/power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
 - [slow-controller-disk](bugs/controller/slow-controller-disk.md): one slow disk slowed every failover
+- [slow-disks-prevent-failover](bugs/controller/slow-disks-prevent-failover.md): open: with flushes of over a second everywhere, writes stop until the disks recover
 - [stale-metadata-behind-a-one-way-cut](bugs/controller/stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
 - [the-next-controller-fences-for-every-journal](bugs/controller/the-next-controller-fences-for-every-journal.md): `safe-to-stop` checked the leading controller's heirs only against its own journals

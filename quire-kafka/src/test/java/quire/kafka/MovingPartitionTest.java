@@ -201,7 +201,8 @@ class MovingPartitionTest {
         node.broker.beginMove(topic, 0, 1);
         node.broker.finishMove(route);
 
-        var folder = consumer.receive(DescribeLogDirsResponseData.class).results().getFirst();
+        var folder =
+                consumer.receive(DescribeLogDirsResponseData.class).results().getFirst();
         assertThat(folder.topics().getFirst().partitions()).hasSize(2);
     }
 

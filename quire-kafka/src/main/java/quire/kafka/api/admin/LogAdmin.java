@@ -1,16 +1,15 @@
 package quire.kafka.api.admin;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
@@ -149,14 +148,16 @@ public record LogAdmin(PartitionLocator directory) {
      * A partition that is between two pieces has no size yet, so the answer waits for those that are coming here. If they don't, it
      * is refused as any listing that would be incomplete is, and the client asks again.
      */
-    private CompletableFuture<DescribeLogDirsResponseData> sizes(DescribeLogDirsRequestData request, Executor executor) {
+    private CompletableFuture<DescribeLogDirsResponseData> sizes(
+            DescribeLogDirsRequestData request, Executor executor) {
         Map<String, DescribeLogDirsTopic> sizes = new LinkedHashMap<>();
         return directory
                 .whenCurrent(() -> addSizes(questionsIn(request), sizes), executor)
                 .thenCompose(arriving -> addOnArrival(arriving, sizes, executor, WAITS_FOR_ARRIVALS))
                 .thenApply(_ -> new DescribeLogDirsResponseData()
-                        .setResults(List.of(
-                                new DescribeLogDirsResult().setLogDir(LOG_DIR).setTopics(new ArrayList<>(sizes.values())))));
+                        .setResults(List.of(new DescribeLogDirsResult()
+                                .setLogDir(LOG_DIR)
+                                .setTopics(new ArrayList<>(sizes.values())))));
     }
 
     /** It doesn't look for further arrivals, or a steady stream of moves would keep it from ever answering. */
@@ -166,7 +167,9 @@ public record LogAdmin(PartitionLocator directory) {
             Executor executor,
             int waitsLeft) {
         if (arriving.isEmpty()) {
-            sizes.values().forEach(topic -> topic.partitions().sort(Comparator.comparingInt(DescribeLogDirsPartition::partitionIndex)));
+            sizes.values()
+                    .forEach(topic ->
+                            topic.partitions().sort(Comparator.comparingInt(DescribeLogDirsPartition::partitionIndex)));
             return CompletableFuture.completedFuture(null);
         }
         if (waitsLeft == 0) {
@@ -174,14 +177,19 @@ public record LogAdmin(PartitionLocator directory) {
         }
         return directory
                 .awaitArrivals(arriving, executor)
-                .thenComposeAsync(_ -> addOnArrival(addSizes(arriving.stream(), sizes), sizes, executor, waitsLeft - 1), executor);
+                .thenComposeAsync(
+                        _ -> addOnArrival(addSizes(arriving.stream(), sizes), sizes, executor, waitsLeft - 1),
+                        executor);
     }
 
     private Stream<PartitionLocator.Question> questionsIn(DescribeLogDirsRequestData request) {
         return request.topics() == null
                 ? directory.topics().stream()
-                        .flatMap(topic -> questionsAbout(topic.name(), IntStream.range(0, topic.partitionCount()).boxed()))
-                : request.topics().stream().flatMap(topic -> questionsAbout(topic.topic(), topic.partitions().stream()));
+                        .flatMap(topic -> questionsAbout(
+                                topic.name(),
+                                IntStream.range(0, topic.partitionCount()).boxed()))
+                : request.topics().stream()
+                        .flatMap(topic -> questionsAbout(topic.topic(), topic.partitions().stream()));
     }
 
     private static Stream<PartitionLocator.Question> questionsAbout(String topic, Stream<Integer> indexes) {
