@@ -10,4 +10,4 @@
 **Left.** The memory is one node's. If the repeat went to another coordinator, and the first node coordinates again when the late copy comes, it passes.
 A late write can still join the next transaction, if its client aborted without asking for a new epoch. It may be the only request that its leader ever got from that producer, and equals byte for byte what the next transaction could send, so nothing can tell them apart.
 
-**Test.** `TransactionTest.aLateCopyOfAnOlderClientsCommit…`. `aLateWriteOfAnOlderClients…` shows what is left, and is expected to fail.
+**Test.** `TransactionTest.aLateCopyOfAnOlderClientsCommit…`. `aLateWriteOfAnOlderClients…` and `…ThoughAnotherCoordinatorTookItsRepeat` show what is left, and are expected to fail.

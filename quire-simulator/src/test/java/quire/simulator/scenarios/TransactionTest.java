@@ -414,6 +414,29 @@ class TransactionTest {
         assertThat(orders.produce(givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "only the node that took a commit knows its connection",
+            withExceptions = AssertionError.class)
+    void aLateCopyOfAnOlderClientsCommitIsRefusedThoughAnotherCoordinatorTookItsRepeat() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        Attempt.Content first = till.batch("first", 0);
+        succeed(till.write(orders, "first"));
+        succeed(till.end(true));
+        SimulatedNode earlier = till.coordinator();
+        earlier.setDuty(NodeInfo.Duty.MAINTENANCE);
+        cluster.runUntil(() -> till.coordinatingJournal().hasLeader() && till.coordinator() != earlier, ofSeconds(10));
+        succeed(till.write(orders, "half of the second"));
+
+        var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
+        var late = till.coordinator()
+                .broker()
+                .service(TransactionDesk.class)
+                .end(sender, true, false, TransactionalProducer.CONNECTED_NANOS - 1);
+
+        assertThat(cluster.await(late).ruling()).isNotEqualTo(Ruling.GRANTED);
+    }
+
     private void deliverACommitAgainDuringTheNextTransaction(Protocol protocol) {
         TransactionalProducer till = start("till", protocol);
         Attempt.Content first = till.batch("first", 0);
