@@ -97,7 +97,11 @@ class FewDescriptorsTest {
             call(client, StrangerAttack.request(ApiKeys.SASL_HANDSHAKE, 1, "\0\5PLAIN"));
             byte[] proof =
                     StrangerAttack.request(ApiKeys.SASL_AUTHENTICATE, 0, "\0\0\0" + (char) plain.length() + plain);
-            return call(client, proof).getShort(4) == 0;
+            // A connection too many is closed only after its login.
+            return call(client, proof).getShort(4) == 0
+                    && call(client, StrangerAttack.request(ApiKeys.API_VERSIONS, 0, ""))
+                                    .getShort(4)
+                            == 0;
         } catch (IOException closed) {
             return false;
         }
