@@ -25,7 +25,7 @@ The delay of hot journals' entries and `SchedulerHints` weren't switched.
 
 ## Everyday requests
 
-`benchmarks/requests` and `benchmarks/cost --cases small` ran in the same way beside 27be2b82. [The results](../../docs/performance/results.md#everyday-requests) have the figures.
+`benchmarks/requests` and `benchmarks/cost --cases small` ran in the same way beside 27be2b82. [The results](speed-work-after-0.2.0.patch) have the figures.
 Joins are the slowest, but they include a new client's connections and logins, and its first fetch. Commits and Metadata take about 1 ms longer than before, in this one run; why wasn't traced. Nothing was changed for any of them.
 
 **A wrong guess.** A join with the consumer protocol first seemed to take 245 ms in both builds, which looked like a wait for the next heartbeat. With polls of 1 ms instead of one long one, the step was gone, so the wait was the client's own.
