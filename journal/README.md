@@ -206,6 +206,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
+- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): no change beyond the spread of the runs, without a bucket
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
 
 ### Other entries
@@ -231,6 +232,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-groups](experiments/review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
 - [review-of-overload-and-fragile-writers](experiments/review-of-overload-and-fragile-writers.md): a leader whose flush is over 1.2 s late resigns, and plain producers then repeat messages; the rest held
 - [review-of-tenants-access](experiments/review-of-tenants-access.md): A review of tenants' access
+- [review-of-tests-changed-since-0.2.0](experiments/review-of-tests-changed-since-0.2.0.md): which checks became weaker, which were restored, and which only look changed
 - [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
 - [reviewing-partitions-that-move](experiments/reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
 - [reviewing-recovery](experiments/reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
