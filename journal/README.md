@@ -531,6 +531,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-cap-on-retention-deletes-last-values](bugs/storage/a-cap-on-retention-deletes-last-values.md): the full-disk runbook's cap emptied Kafka Connect's tables
 - [a-crowded-partition-spares-nothing](bugs/storage/a-crowded-partition-spares-nothing.md): at 32 pieces, a cleaning took messages that were seconds old
 - [a-damaged-checkpoint-called-sound](bugs/storage/a-damaged-checkpoint-called-sound.md): `journal verify` read only the copy that recovery needs
+- [a-few-dead-megabytes-keep-a-file](bugs/storage/a-few-dead-megabytes-keep-a-file.md): what was too little to look for was enough to keep a file from counting as mostly dead
 - [a-follower-counts-what-was-trimmed](bugs/storage/a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [a-full-laggard-stops-consumers](bugs/storage/a-full-laggard-stops-consumers.md): it can't catch up, so nobody confirms the leader once the third is down
 - [a-group-waits-for-the-bucket](bugs/bucket/a-group-waits-for-the-bucket.md): the end of an epoch is looked for on the disk first

@@ -10,5 +10,4 @@
 
 **Fix.** It passes over the files that are up to date. If all are, it remembers that until the next death, so an idle store still does nothing.
 
-**Test.** `SpaceTest.sortedFilesThatHaveLongSkippedTheirSurveys…`. `RetentionTest.deletedRecordsGoAndTheRestStay` once waited in vain just after a topic's deletion,
-which makes sorted files. That fits this cause, but the run's files weren't kept, so it isn't proved.
+**Test.** `SpaceTest.sortedFilesThatHaveLongSkippedTheirSurveys…`.

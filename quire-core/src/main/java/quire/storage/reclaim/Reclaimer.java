@@ -38,6 +38,9 @@ public final class Reclaimer {
     private static final long RETRY_MILLIS = 1_000;
     private static final int FILES_PER_MILLI_OF_REST = 64;
 
+    /** Dead bytes that pass for live can keep a file of four times their size from being rewritten. */
+    private static final int NEGLIGIBLE_BYTES = 1 << 20;
+
     /** So erasing copies at most three bytes for each that was deleted. */
     private static final int REWRITE_FOR_ONE_IN = 4;
 
@@ -215,7 +218,7 @@ public final class Reclaimer {
         long unlocatedDeadBytes = fileBytes - locatedDeadBytes - snapshot.retainedBytes();
         long tolerated = isShortOfSpace
                 ? snapshot.retainedBytes() / 64
-                : Math.max(config.segmentBytes() / 8, snapshot.retainedBytes() / 8);
+                : Math.max(Math.min(NEGLIGIBLE_BYTES, config.segmentBytes() / 8), snapshot.retainedBytes() / 8);
         if (gauge.space(snapshot.flushedAddress()) == Store.Space.FULL) {
             // Consumer groups go on writing, and what they have overwritten must come back before their room runs out.
             tolerated = Math.min(tolerated, config.segmentBytes() / 4);
