@@ -482,6 +482,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [failover-with-many-journals](bugs/replication/failover-with-many-journals.md): choosing leaders took time quadratic in the number of journals
 - [followers-lost-in-turn](bugs/replication/followers-lost-in-turn.md): a leader whose links fail one after the other resigns
 - [followers-that-answer-but-get-nothing](bugs/replication/followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through
+- [hints-slow-a-starved-new-node](bugs/replication/hints-slow-a-starved-new-node.md): a campaign that cuts the controller's peer port went from about 7.5 s to about 10
 - [lossy-links-hold-writes-up](bugs/replication/lossy-links-hold-writes-up.md): a leader whose links lose packets looks merely busy, and librdkafka queues behind it
 - [queries-in-step-keep-to-one-replica](bugs/replication/queries-in-step-keep-to-one-replica.md): a leader that lost large packets never found that out
 - [replacing-a-frozen-node](bugs/replication/replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals

@@ -200,7 +200,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
             isPreparedForBacklogs = true;
             FileDisk.prepareForBacklogs();
         }
-        if (cadence.isInRounds() || starvation.isStarved()) {
+        if (cadence.isInRounds()) {
             hints.giveToNewThreads();
         }
         idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
