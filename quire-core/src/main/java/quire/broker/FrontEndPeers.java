@@ -3,6 +3,7 @@ package quire.broker;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 
 /** Carries questions between nodes' front ends. One role of the {@link Broker}. */
@@ -12,7 +13,7 @@ public interface FrontEndPeers extends ClusterView {
      * within a few seconds, if it gives no answer. The caller bounds how many are outstanding.
      */
     default CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
-        return CompletableFuture.completedFuture(Optional.empty());
+        return WatchedFuture.completedFuture(Optional.empty());
     }
 
     /**

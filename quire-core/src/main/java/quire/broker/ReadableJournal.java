@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.feature.transactions.partition.OpenTransaction;
 import quire.model.OffsetGaps;
+import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
@@ -66,13 +67,13 @@ public interface ReadableJournal extends Leadership {
                         patience);
             }
         }
-        return CompletableFuture.completedFuture(Aborts.NONE);
+        return WatchedFuture.completedFuture(Aborts.NONE);
     }
 
     /** The same for a range, which must begin within a batch that a transaction wrote. */
     default CompletableFuture<Aborts> findAborts(
             Topic topic, Route route, long from, long to, Aborts.Patience patience) {
-        return CompletableFuture.completedFuture(Aborts.NONE);
+        return WatchedFuture.completedFuture(Aborts.NONE);
     }
 
     default List<OpenTransaction> openTransactions(long pieceId) {
@@ -114,7 +115,7 @@ public interface ReadableJournal extends Leadership {
     /** Like {@link #read}, but from memory if they are there. */
     default CompletableFuture<List<BatchBytes>> readBatches(Topic topic, Route route, long offset, int maxBytes) {
         return readFresh(route.pieceId(), offset, maxBytes, ByteBuffer::allocate) instanceof ByteBuffer fresh
-                ? CompletableFuture.completedFuture(split(fresh))
+                ? WatchedFuture.completedFuture(split(fresh))
                 : read(topic, route, offset, maxBytes)
                         .thenApply(batches ->
                                 batches.stream().map(CommittedBatch::bytes).toList());

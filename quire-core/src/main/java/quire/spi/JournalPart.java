@@ -3,6 +3,7 @@ package quire.spi;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.model.JournalMessage;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
@@ -59,11 +60,11 @@ public interface JournalPart {
      * move may still not happen, and it may be asked for any number of times.
      */
     default CompletableFuture<Void> beforeMove(long pieceId) {
-        return CompletableFuture.completedFuture(null);
+        return WatchedFuture.completedFuture(null);
     }
 
     /** The same, before a planned handover of the whole journal. */
     default CompletableFuture<Void> beforeHandover() {
-        return CompletableFuture.completedFuture(null);
+        return WatchedFuture.completedFuture(null);
     }
 }

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 
 /**
  * Shows that this node led each journal of one reply at some time after the request arrived. Otherwise a successor may
@@ -29,7 +30,7 @@ public final class LeadershipWait {
     private final long moment;
     private final ReadBarrier.Scheduler scheduler;
     private final Set<Claim> unconfirmed = new HashSet<>();
-    private final CompletableFuture<Void> settled = new CompletableFuture<>();
+    private final CompletableFuture<Void> settled = new WatchedFuture<>();
     private @Nullable Runnable cancelAskingController;
     private @Nullable Runnable cancelHoldUp;
     private int openQuestions;

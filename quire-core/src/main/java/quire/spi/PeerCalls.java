@@ -12,6 +12,7 @@ import quire.model.Message;
 import quire.model.Network;
 import quire.model.PeerReply;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 
@@ -111,7 +112,7 @@ public final class PeerCalls implements NodeService {
      */
     public <R extends PeerReply> CompletableFuture<Optional<R>> ask(
             IntSupplier node, LongFunction<Message> requestWithId, Class<R> replyType, Patience patience) {
-        CompletableFuture<Optional<R>> result = new CompletableFuture<>();
+        CompletableFuture<Optional<R>> result = new WatchedFuture<>();
         Consumer<Call> send = call -> {
             int to = node.getAsInt();
             if (to != JournalRow.NOBODY) {

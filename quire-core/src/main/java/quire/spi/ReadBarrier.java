@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import quire.model.WatchedFuture;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 
@@ -71,8 +72,7 @@ public final class ReadBarrier {
     public CompletableFuture<Boolean> confirm(int journal, Leadership leadership) {
         return leadership
                 .confirm()
-                .thenCompose(
-                        leads -> leads ? CompletableFuture.completedFuture(true) : askController(journal, leadership));
+                .thenCompose(leads -> leads ? WatchedFuture.completedFuture(true) : askController(journal, leadership));
     }
 
     /** The same, by the controller's word alone. */
@@ -81,7 +81,7 @@ public final class ReadBarrier {
     }
 
     CompletableFuture<Boolean> syncIfServing() {
-        return isServing.getAsBoolean() ? sync() : CompletableFuture.completedFuture(false);
+        return isServing.getAsBoolean() ? sync() : WatchedFuture.completedFuture(false);
     }
 
     boolean metadataNames(int journal, Leadership leadership) {

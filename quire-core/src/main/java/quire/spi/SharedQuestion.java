@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import quire.model.WatchedFuture;
 
 /**
  * Lets any number of callers share one question of the kind "is this still so?". An answer proves nothing about what
@@ -36,7 +37,7 @@ public final class SharedQuestion {
 
     /** The answer to a question that is put after this call. Any thread may call it, and at most one task waits for the engine. */
     public CompletableFuture<Boolean> ask() {
-        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        CompletableFuture<Boolean> answer = new WatchedFuture<>();
         boolean isDue;
         synchronized (this) {
             waiting.add(answer);

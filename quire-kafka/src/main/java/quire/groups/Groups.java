@@ -30,6 +30,7 @@ import quire.kafka.api.transaction.TransactionApis;
 import quire.kafka.cluster.UnadvertisedBrokers;
 import quire.kafka.screen.MemberTables;
 import quire.kafka.spec.ApiSpec;
+import quire.model.WatchedFuture;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
@@ -56,10 +57,10 @@ public final class Groups implements AutoCloseable {
         var shares = ListingShares.watch(broker, omissions, nanoClock);
         broker.answerWith(
                 ListingShares.KIND,
-                in -> CompletableFuture.completedFuture(in).thenApplyAsync(shares::answer, coordinator.worker()));
+                in -> WatchedFuture.completedFuture(in).thenApplyAsync(shares::answer, coordinator.worker()));
         broker.answerWith(
                 ShardListings.KIND,
-                in -> CompletableFuture.completedFuture(in).thenComposeAsync(listings::answer, coordinator.worker()));
+                in -> WatchedFuture.completedFuture(in).thenComposeAsync(listings::answer, coordinator.worker()));
         var commits = new OffsetCommitApi(broker, coordinator);
         specs = Stream.of(
                         List.of(

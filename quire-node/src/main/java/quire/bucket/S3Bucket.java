@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import quire.model.WatchedFuture;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -207,7 +208,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
         if (keys.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         return call("delete " + keys.getFirst(), () -> {
             deletions.delete(address, keys);
@@ -216,7 +217,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private <T> CompletableFuture<T> call(String what, Supplier<T> blocking) {
-        return CompletableFuture.supplyAsync(
+        return WatchedFuture.supplyAsync(
                 () -> {
                     try {
                         return blocking.get();

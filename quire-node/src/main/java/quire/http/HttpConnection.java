@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.http.client.ApiClient;
 import quire.input.InputException;
+import quire.model.WatchedFuture;
 import quire.pacing.LateBytes;
 import quire.pacing.SocketCancellation;
 
@@ -72,7 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         try {
             answer = answer(request, context);
         } catch (RuntimeException e) {
-            answer = CompletableFuture.failedFuture(e);
+            answer = WatchedFuture.failedFuture(e);
         }
         answer.exceptionally(HttpConnection::explain)
                 .thenAccept(response -> send(response, wantsBody, isFromAScript, context));
@@ -106,7 +107,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             Map<String, List<String>> parameters = uri.parameters();
             byte[] body = ByteBufUtil.getBytes(request.content());
             boolean isForUs = isForUs(request.headers());
-            var work = new CompletableFuture<Boolean>();
+            var work = new WatchedFuture<Boolean>();
             return doorkeeper
                     .check(context.channel(), method, path, request.headers(), work)
                     .thenCompose(pass -> {

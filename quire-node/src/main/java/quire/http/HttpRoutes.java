@@ -1,6 +1,6 @@
 package quire.http;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +39,7 @@ import quire.http.report.DoorReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.UpgradeReport;
 import quire.kafka.Caller;
+import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 
@@ -221,7 +222,7 @@ final class HttpRoutes {
         if (!slots.tryAcquire()) {
             throw ApiException.busy();
         }
-        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread).whenComplete((_, _) -> slots.release());
+        return WatchedFuture.supplyAsync(work, Thread::startVirtualThread).whenComplete((_, _) -> slots.release());
     }
 
     /** A front door resets the clients of a node that fails this, so it fails only if the node turns them away itself. */

@@ -28,6 +28,7 @@ import quire.kafka.batch.KafkaBatchFormat;
 import quire.model.Message;
 import quire.model.Ticks;
 import quire.model.ToController;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.model.metadata.Build;
 import quire.model.metadata.Controllers;
@@ -223,7 +224,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     <T> CompletableFuture<T> ask(Function<Engine, T> question) {
-        return CompletableFuture.supplyAsync(() -> question.apply(engine), engineThread);
+        return WatchedFuture.supplyAsync(() -> question.apply(engine), engineThread);
     }
 
     void close() {

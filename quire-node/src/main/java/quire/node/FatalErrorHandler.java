@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 import quire.model.codec.NewerFormatException;
 
 /**
@@ -13,7 +14,7 @@ import quire.model.codec.NewerFormatException;
 final class FatalErrorHandler {
     private static final Logger LOG = LoggerFactory.getLogger(FatalErrorHandler.class);
 
-    private final CompletableFuture<String> reason = new CompletableFuture<>();
+    private final CompletableFuture<String> reason = new WatchedFuture<>();
     private volatile boolean stopped;
 
     void blow(String why) {

@@ -21,6 +21,7 @@ import quire.feature.usage.UsageStatement;
 import quire.http.Billing;
 import quire.kafka.cluster.TopicIds;
 import quire.kafka.quota.Accounts;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Topic;
@@ -42,7 +43,7 @@ final class NodeBilling implements Billing, UsageHost {
         var _ = ask(usage -> {
             usage.meterWith(accounts::takeCounts);
             usage.keepHoursWith(this);
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         });
         try {
             carryOver(OldUsageFiles.read(config.data(), config.id(), host.clusterId()));

@@ -23,6 +23,7 @@ import quire.controller.placement.PoolLayout;
 import quire.controller.recovery.IdFloors;
 import quire.kafka.ThreadProgress;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
@@ -46,7 +47,7 @@ final class Voter implements Quorum.Listener {
     private final Executor encoder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("controller-encoder").daemon().factory());
     private final Executor guarded;
-    private final CompletableFuture<Controller> controller = new CompletableFuture<>();
+    private final CompletableFuture<Controller> controller = new WatchedFuture<>();
     private final RatisQuorum quorum;
     private final AtomicLong steps = new AtomicLong();
     private long handOverAgainNanos = System.nanoTime();
@@ -173,7 +174,7 @@ final class Voter implements Quorum.Listener {
     }
 
     private <T> T call(Function<Controller, T> task) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<T> result = new WatchedFuture<>();
         submit(target -> result.complete(task.apply(target)));
         return result.join();
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import quire.model.Message;
 import quire.model.Network;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
@@ -354,7 +355,7 @@ public final class PeerLinks implements Network {
             isFound.set(hearing != Hearing.NOTHING);
             return hearing;
         });
-        CompletableFuture<Channel> greeted = new CompletableFuture<>();
+        CompletableFuture<Channel> greeted = new WatchedFuture<>();
         sockets.connect(at, reader).whenComplete((channel, failure) -> {
             if (failure == null) {
                 whenClosed(channel, onEnd);

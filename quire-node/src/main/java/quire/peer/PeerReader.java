@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.Message;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.MalformedException;
 import quire.model.codec.NewerFormatException;
@@ -52,7 +53,7 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     /** Set once the connection has left the engine's loop for the {@link HotLoop}. */
     private HotLoop.@Nullable Relay relay;
 
-    private final CompletableFuture<@Nullable Void> settled = new CompletableFuture<>();
+    private final CompletableFuture<@Nullable Void> settled = new WatchedFuture<>();
 
     PeerReader(PeerLinks links, boolean isDialled, BiFunction<Channel, Greeting, Hearing> onGreeting) {
         this.links = links;

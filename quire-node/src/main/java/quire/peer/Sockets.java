@@ -25,6 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.pacing.Transport;
 import quire.security.Tls;
@@ -98,7 +99,7 @@ public final class Sockets {
 
     /** Completes on the loop, and never within this call. */
     CompletableFuture<Channel> connect(Address to, ChannelHandler handler) {
-        CompletableFuture<Channel> result = new CompletableFuture<>();
+        CompletableFuture<Channel> result = new WatchedFuture<>();
         // Looking a name up can block, and the loop must not.
         Thread.startVirtualThread(() -> {
             var remote = new InetSocketAddress(to.host(), to.peerPort());

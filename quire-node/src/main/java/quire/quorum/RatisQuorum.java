@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.Quorum;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.model.metadata.Controllers;
 import quire.quorum.disk.ForeignDiskException;
@@ -124,13 +125,13 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     @Override
     public CompletableFuture<Void> append(byte[] command) {
         Proposer proposer = listener.proposer();
-        return proposer == null ? CompletableFuture.failedFuture(new NotLeadingException()) : proposer.append(command);
+        return proposer == null ? WatchedFuture.failedFuture(new NotLeadingException()) : proposer.append(command);
     }
 
     @Override
     public CompletableFuture<Void> confirmLeadership() {
         Proposer proposer = listener.proposer();
-        return proposer == null ? CompletableFuture.failedFuture(new NotLeadingException()) : proposer.confirm();
+        return proposer == null ? WatchedFuture.failedFuture(new NotLeadingException()) : proposer.confirm();
     }
 
     @Override
@@ -189,9 +190,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     public CompletableFuture<Void> changeVoters(SortedMap<Integer, Address> next) {
         Proposer proposer = listener.proposer();
         if (proposer == null) {
-            return CompletableFuture.failedFuture(new NotLeadingException());
+            return WatchedFuture.failedFuture(new NotLeadingException());
         }
-        CompletableFuture<Void> ended = new CompletableFuture<>();
+        CompletableFuture<Void> ended = new WatchedFuture<>();
         Thread.ofPlatform().daemon().name("quorum-draft").start(() -> {
             try {
                 proposer.nameSuccessors(seating.draft(QuorumConfig.Voter.all(next)));

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.link.NodeMessenger;
+import quire.model.WatchedFuture;
 import quire.model.metadata.ClusterState;
 import quire.protocol.ControlMessage.ClockQuery;
 import quire.protocol.ControlMessage.ClockReading;
@@ -77,7 +78,7 @@ final class ClockCheck implements NodeService {
         }
         isAsking = true;
         List<Offset> offsets = new ArrayList<>();
-        CompletableFuture.allOf(cluster.controllers().idsOr(config.voters()).stream()
+        WatchedFuture.allOf(cluster.controllers().idsOr(config.voters()).stream()
                         .filter(voter -> voter != config.self().node())
                         .map(voter -> measure(voter, offsets))
                         .toArray(CompletableFuture[]::new))

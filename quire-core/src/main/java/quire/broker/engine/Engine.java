@@ -25,6 +25,7 @@ import quire.broker.metadata.TopicDeletions;
 import quire.broker.write.ProducedBatch;
 import quire.model.Message;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
@@ -250,7 +251,7 @@ public final class Engine implements Broker {
     }
 
     private <T> CompletableFuture<T> onEngine(Consumer<CompletableFuture<T>> start) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<T> result = new WatchedFuture<>();
         host.engine().execute(() -> start.accept(result));
         return result;
     }

@@ -14,6 +14,7 @@ import quire.broker.link.NodeMessenger;
 import quire.broker.metadata.ProducerIds;
 import quire.model.Network;
 import quire.model.ToController;
+import quire.model.WatchedFuture;
 import quire.model.metadata.ClusterState;
 import quire.spi.BatchSource;
 import quire.spi.BucketHost;
@@ -62,7 +63,7 @@ record FeatureContext(
 
     @Override
     public CompletableFuture<OptionalLong> newProducerId(String tenant) {
-        CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+        CompletableFuture<OptionalLong> result = new WatchedFuture<>();
         producerIds.take(tenant, result);
         return result;
     }

@@ -13,6 +13,7 @@ import quire.broker.journal.LedJournals;
 import quire.broker.journal.WriteDispatcher;
 import quire.broker.write.ProducedBatch;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
@@ -52,12 +53,12 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
     private <T> CompletableFuture<T> ask(Route route, Function<LedJournal, CompletableFuture<T>> question) {
         return led.get(route.journal()) instanceof LedJournal journal && journal.serves(route)
                 ? question.apply(journal)
-                : CompletableFuture.failedFuture(new IOException("this node doesn't lead the partition"));
+                : WatchedFuture.failedFuture(new IOException("this node doesn't lead the partition"));
     }
 
     @Override
     public CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch) {
-        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        CompletableFuture<Outcome> outcome = new WatchedFuture<>();
         writes.dispatch(new ProducedBatch(
                 topic,
                 catalog.routeOf(topic, partition),

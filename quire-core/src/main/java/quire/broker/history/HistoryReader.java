@@ -14,6 +14,7 @@ import quire.broker.EpochEnd;
 import quire.broker.Host;
 import quire.feature.tiering.object.Extent;
 import quire.model.PieceIds;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
@@ -108,7 +109,7 @@ public final class HistoryReader implements BatchSource, NodeService {
         PieceRef piece = refTo(extent.pieceId(), extent.row());
         int bytes = Math.clamp(extent.row().retainedBytes(), 1, Math.max(1, maxBytes));
         var request = new ReadAhead.Request(tenant, piece, offset, bytes, isUrgent);
-        CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
+        CompletableFuture<List<CommittedBatch>> result = new WatchedFuture<>();
         engine.execute(() -> readAhead.read(request, result));
         return result;
     }
@@ -118,7 +119,7 @@ public final class HistoryReader implements BatchSource, NodeService {
         List<JournalRow> journals = topology.get().journals();
         // Lost metadata has taken it away. One that gets its number will be in a higher epoch, and so may answer.
         if (extent.journal() >= journals.size()) {
-            return CompletableFuture.completedFuture(List.of());
+            return WatchedFuture.completedFuture(List.of());
         }
         var ref = new PieceRef(
                 extent.journal(),
@@ -133,7 +134,7 @@ public final class HistoryReader implements BatchSource, NodeService {
         if (isUrgent
                 && local.answering(here) instanceof Replica replica
                 && PieceLookups.fromMemory(replica, here) instanceof PieceBatches fresh) {
-            return CompletableFuture.completedFuture(fresh.batches());
+            return WatchedFuture.completedFuture(fresh.batches());
         }
         return client.ask(withId).thenApply(answer -> ((PieceBatches) answer).batches());
     }
@@ -155,7 +156,7 @@ public final class HistoryReader implements BatchSource, NodeService {
     }
 
     private <T> CompletableFuture<T> ask(LongFunction<PieceQuery> withId, Function<PieceAnswer, T> meaning) {
-        return CompletableFuture.supplyAsync(() -> client.ask(withId), engine)
+        return WatchedFuture.supplyAsync(() -> client.ask(withId), engine)
                 .thenCompose(answer -> answer.thenApply(meaning));
     }
 

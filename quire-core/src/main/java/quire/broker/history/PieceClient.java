@@ -14,6 +14,7 @@ import quire.model.FairQueue;
 import quire.model.Network;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topology;
 import quire.protocol.HistoryMessage.CancelQuery;
@@ -41,7 +42,7 @@ final class PieceClient {
         final PeerCalls.Call open;
         final PieceQuery query;
         final int windowBytes;
-        final CompletableFuture<PieceAnswer> result = new CompletableFuture<>();
+        final CompletableFuture<PieceAnswer> result = new WatchedFuture<>();
         final Set<Integer> asked = new TreeSet<>();
         final Set<Integer> refusers = new TreeSet<>();
 

@@ -1,6 +1,6 @@
 package quire.broker.history;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.io.IOException;
 import java.util.List;

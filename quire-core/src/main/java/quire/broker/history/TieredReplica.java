@@ -1,7 +1,7 @@
 package quire.broker.history;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static quire.broker.history.ReadScheduler.READ_COST;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.io.IOException;
 import java.util.Optional;

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topology;
 
@@ -34,7 +35,7 @@ public final class SuspectedNodes {
         if (!topology.isRunning(peer) || byNode.containsKey(peer.node())) {
             return false;
         }
-        byNode.put(peer.node(), new Suspicion(peer, tick + PATIENCE_TICKS, new CompletableFuture<>()));
+        byNode.put(peer.node(), new Suspicion(peer, tick + PATIENCE_TICKS, new WatchedFuture<>()));
         publish();
         return true;
     }

@@ -15,6 +15,7 @@ import quire.broker.metadata.AdminCallQueue.Exchange;
 import quire.controller.admin.AdminCallers;
 import quire.model.RequestCancellation;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
@@ -131,7 +132,7 @@ public final class AdminCalls implements NodeService {
 
     /** Only for the {@link quire.spi.ReadBarrier}, which has callers share it. */
     public CompletableFuture<Boolean> sync() {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        CompletableFuture<Boolean> result = new WatchedFuture<>();
         enqueue(
                 syncs,
                 List.of(new AdminCommand.Sync()),

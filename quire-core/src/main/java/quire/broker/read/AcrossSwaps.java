@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import quire.model.WatchedFuture;
 import quire.model.entry.SealedPiece;
 import quire.partition.JournalState;
 import quire.partition.Partition;
@@ -16,7 +17,7 @@ import quire.storage.Replica;
 record AcrossSwaps(Replica replica) {
     /** @param holdsAnyway whether an answer is right whatever has been swapped in */
     <T> CompletableFuture<T> ask(long pieceId, Supplier<CompletableFuture<T>> question, Predicate<T> holdsAnyway) {
-        var result = new CompletableFuture<T>();
+        var result = new WatchedFuture<T>();
         ask(pieceId, question, holdsAnyway, result);
         return result;
     }

@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.history.ReadScheduler;
 import quire.model.FairQueue;
+import quire.model.WatchedFuture;
 import quire.model.entry.CommittedBatch;
 
 /**
@@ -40,7 +41,7 @@ public final class BacklogReads implements ReadScheduler {
         final Consumer consumer;
         final Read<List<CommittedBatch>> read;
         /** Let go of once it has run: after going on credit, the fetch keeps its place in the queue for a long time. */
-        volatile CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
+        volatile CompletableFuture<List<CommittedBatch>> result = new WatchedFuture<>();
 
         Fetch(String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
             this.tenant = tenant;
@@ -60,7 +61,7 @@ public final class BacklogReads implements ReadScheduler {
                         return batches;
                     },
                     batches -> batches);
-            result = CompletableFuture.completedFuture(List.of());
+            result = WatchedFuture.completedFuture(List.of());
             return mostChargedNanos;
         }
     }
@@ -100,7 +101,7 @@ public final class BacklogReads implements ReadScheduler {
     @Override
     public <T> CompletableFuture<T> submit(
             String tenant, int cost, Read<T> read, Function<T, List<CommittedBatch>> batchesIn) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<T> result = new WatchedFuture<>();
         synchronized (this) {
             waiting.add(
                     tenant,
@@ -114,7 +115,7 @@ public final class BacklogReads implements ReadScheduler {
 
     @Override
     public <T> CompletableFuture<T> submitOnCredit(String tenant, int cost, Read<T> read) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<T> result = new WatchedFuture<>();
         synchronized (this) {
             earned.add(tenant, () -> complete(result, read), cost);
             bytesRead += Math.max(0, cost - READ_COST);

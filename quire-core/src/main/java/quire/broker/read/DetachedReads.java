@@ -1,6 +1,6 @@
 package quire.broker.read;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.replica.LocalJournal;
 import quire.feature.transactions.partition.JournalTransactions;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.protocol.FollowerReadMessage.AskReadPoint;
 import quire.protocol.FollowerReadMessage.ReadPoint;
@@ -27,7 +28,7 @@ public final class FollowerView extends CommittedView {
 
     private static final class Question {
         final long moment;
-        final CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        final CompletableFuture<Boolean> answer = new WatchedFuture<>();
         int ticksLeft = Ticks.ofMillis(PATIENCE_MILLIS);
 
         @Nullable
@@ -87,7 +88,7 @@ public final class FollowerView extends CommittedView {
 
     private CompletableFuture<Boolean> askLeader() {
         if (ended) {
-            return CompletableFuture.completedFuture(false);
+            return WatchedFuture.completedFuture(false);
         }
         var question = new Question(node.barrier().nextMoment());
         open = question;

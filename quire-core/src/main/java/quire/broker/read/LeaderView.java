@@ -10,6 +10,7 @@ import quire.feature.retention.TrimPoint;
 import quire.feature.transactions.partition.JournalTransactions;
 import quire.model.Headroom;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -74,7 +75,7 @@ public final class LeaderView extends CommittedView implements LedJournal {
 
     @Override
     public CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset) {
-        return CompletableFuture.completedFuture(route.pieceId())
+        return WatchedFuture.completedFuture(route.pieceId())
                 .thenComposeAsync(id -> trimOnEngine(topic, id, startOffset), engine)
                 .exceptionally(_ -> Outcome.UNAVAILABLE);
     }

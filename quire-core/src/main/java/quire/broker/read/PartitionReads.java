@@ -1,8 +1,8 @@
 package quire.broker.read;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static quire.broker.history.ReadScheduler.READ_COST;
+import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

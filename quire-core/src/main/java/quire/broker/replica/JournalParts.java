@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.model.JournalMessage;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
@@ -124,6 +125,6 @@ public final class JournalParts implements JournalPart {
     }
 
     private CompletableFuture<Void> awaitAll(Function<JournalPart, CompletableFuture<Void>> step) {
-        return CompletableFuture.allOf(Arrays.stream(all).map(step).toArray(CompletableFuture[]::new));
+        return WatchedFuture.allOf(Arrays.stream(all).map(step).toArray(CompletableFuture[]::new));
     }
 }

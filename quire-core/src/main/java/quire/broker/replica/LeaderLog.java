@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import quire.model.Headroom;
 import quire.model.Outcome;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
@@ -116,9 +117,9 @@ public final class LeaderLog implements ControlLog {
     @Override
     public CompletableFuture<Outcome> appendControl(Payload payload) {
         if (!isOpen()) {
-            return CompletableFuture.completedFuture(serving ? Outcome.UNAVAILABLE : Outcome.NOT_LEADER);
+            return WatchedFuture.completedFuture(serving ? Outcome.UNAVAILABLE : Outcome.NOT_LEADER);
         }
-        CompletableFuture<Outcome> result = new CompletableFuture<>();
+        CompletableFuture<Outcome> result = new WatchedFuture<>();
         controlEntries.add(new Waiter(leader.append(payload).position() + 1, result::complete));
         settleSoon.run();
         return result;
@@ -127,10 +128,10 @@ public final class LeaderLog implements ControlLog {
     @Override
     public CompletableFuture<Outcome> appendForTenant(String tenant, Route route, Supplier<List<Payload>> entries) {
         if (over) {
-            return CompletableFuture.completedFuture(Outcome.NOT_LEADER);
+            return WatchedFuture.completedFuture(Outcome.NOT_LEADER);
         }
         if (headroom == Headroom.EXHAUSTED) {
-            return CompletableFuture.completedFuture(Outcome.DISK_FULL);
+            return WatchedFuture.completedFuture(Outcome.DISK_FULL);
         }
         settleSoon.run();
         return tenantEntries.add(tenant, route, entries);
@@ -163,7 +164,7 @@ public final class LeaderLog implements ControlLog {
 
     @Override
     public CompletableFuture<Boolean> confirm() {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        CompletableFuture<Boolean> result = new WatchedFuture<>();
         if (over || isCutOff()) {
             result.complete(false);
         } else {

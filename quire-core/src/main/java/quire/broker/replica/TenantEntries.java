@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import quire.model.FairQueue;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Route;
@@ -55,7 +56,7 @@ public final class TenantEntries {
     }
 
     CompletableFuture<Outcome> add(String tenant, Route route, Supplier<List<Payload>> entries) {
-        var request = new Request(tenant, route, entries, new CompletableFuture<>());
+        var request = new Request(tenant, route, entries, new WatchedFuture<>());
         waiting.add(tenant, request, REQUEST_COST);
         return request.result();
     }

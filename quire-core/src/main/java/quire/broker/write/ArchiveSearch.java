@@ -9,6 +9,7 @@ import quire.broker.LedJournal;
 import quire.feature.producers.ProducerArchiveRange;
 import quire.feature.producers.ProducerArchives;
 import quire.feature.producers.ProducerRow;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.spi.BatchSource;
@@ -52,7 +53,7 @@ final class ArchiveSearch implements Search {
 
     @Override
     public CompletableFuture<Void> runLeg(LedJournal led, Executor engine) {
-        var leg = new CompletableFuture<Void>();
+        var leg = new WatchedFuture<Void>();
         readOn(engine, bytesRead + LEG_BYTES, leg);
         return leg;
     }

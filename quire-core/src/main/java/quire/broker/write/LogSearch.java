@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
 import quire.feature.producers.RecordFingerprint;
 import quire.model.OffsetGaps;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Route;
@@ -94,7 +95,7 @@ final class LogSearch implements Search {
 
     @Override
     public CompletableFuture<Void> runLeg(LedJournal led, Executor engine) {
-        var leg = new CompletableFuture<Void>();
+        var leg = new WatchedFuture<Void>();
         readOn(led, engine, bytesRead + LEG_BYTES, leg);
         return leg;
     }

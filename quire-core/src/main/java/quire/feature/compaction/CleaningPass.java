@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import quire.feature.queues.QueueAttendance;
 import quire.model.Outcome;
 import quire.model.PieceIds;
+import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
@@ -118,11 +119,11 @@ final class CleaningPass {
         if (cleansAroundJobs) {
             QueueAttendance.noteUnattended(node, journal.id(), open.id(), host.queuePatienceMillis());
         }
-        return CompletableFuture.supplyAsync(this::findCleanable, host.worker())
+        return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
                         cleanable -> rules.callsForPass(before, cleanable.bytes(), jobs, queuesLimit())
                                 ? clean(cleanable).thenApply(_ -> true)
-                                : CompletableFuture.completedFuture(false),
+                                : WatchedFuture.completedFuture(false),
                         node.engine());
     }
 
@@ -150,7 +151,7 @@ final class CleaningPass {
                 SCANNED_STEPS_PER_READ * host.stepBytes(),
                 (batches, from, _) -> {
                     rereadBytes += sizeOf(batches);
-                    return CompletableFuture.runAsync(
+                    return WatchedFuture.runAsync(
                             () -> survivors.recallKeys(batches, from, host.format()), host.worker());
                 });
     }
@@ -162,7 +163,7 @@ final class CleaningPass {
                 SCANNED_STEPS_PER_READ * host.stepBytes(),
                 (batches, from, aborts) -> {
                     scannedBytes += sizeOf(batches);
-                    return CompletableFuture.runAsync(() -> scan.add(batches, from, aborts), host.worker());
+                    return WatchedFuture.runAsync(() -> scan.add(batches, from, aborts), host.worker());
                 });
     }
 
@@ -173,7 +174,7 @@ final class CleaningPass {
                 new CopyWriter(route.partitionId(), start, end, survivors, host, topic.batchLimit(), freeNumbers());
         return walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
                     rereadBytes += sizeOf(batches);
-                    return CompletableFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
+                    return WatchedFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
                             .thenComposeAsync(this::append, node.engine());
                 })
                 .thenCompose(_ -> node.barrier().sync())
@@ -231,7 +232,7 @@ final class CleaningPass {
 
     /** Takes a step for each read of the partition from an offset on. Completes on the engine thread. */
     private CompletableFuture<Void> walk(long from, LongPredicate goesOnAt, int readBytes, Step step) {
-        var done = new CompletableFuture<Void>();
+        var done = new WatchedFuture<Void>();
         walkOn(from, goesOnAt, readBytes, step, done);
         return done;
     }
@@ -254,7 +255,7 @@ final class CleaningPass {
                 .thenCompose(batches -> {
                     if (batches.isEmpty() || batches.getFirst().bytes().baseOffset() > from) {
                         require(nextMessageAt(from) > from, "a read has left messages out");
-                        return CompletableFuture.completedFuture(from);
+                        return WatchedFuture.completedFuture(from);
                     }
                     return abortsAmong(batches, from)
                             .thenCompose(aborts -> step.take(batches, from, aborts))
@@ -294,7 +295,7 @@ final class CleaningPass {
 
     private CompletableFuture<Void> append(List<Payload> entries) {
         if (entries.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         writtenBytes += entries.stream().mapToLong(Payload::sizeBytes).sum();
         require(writtenBytes <= Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom()), "the disks are short of space");

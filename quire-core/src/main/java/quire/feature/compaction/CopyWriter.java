@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.PieceIds;
+import quire.model.StepFailedException;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
@@ -162,7 +163,7 @@ final class CopyWriter {
             addApart(source, kept, first, middle, entries);
             addApart(source, kept, middle, to, entries);
         } else {
-            throw new IllegalStateException("compressed anew, a message of the batch at offset %d is too large to store"
+            throw new StepFailedException("compressed anew, a message of the batch at offset %d is too large to store"
                     .formatted(source.baseOffset()));
         }
     }
@@ -189,8 +190,7 @@ final class CopyWriter {
 
     private void openCopy(long startOffset, List<Payload> entries) {
         if (!freeNumbers.hasNext()) {
-            throw new IllegalStateException(
-                    "its messages lie in too many stretches that are billions of offsets apart");
+            throw new StepFailedException("its messages lie in too many stretches that are billions of offsets apart");
         }
         int number = freeNumbers.next();
         copies.add(new Payload.CopyRange(number, startOffset, startOffset));

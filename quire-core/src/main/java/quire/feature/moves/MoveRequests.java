@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import quire.feature.moves.protocol.MoveMessage.ReadyToMove;
 import quire.feature.moves.protocol.MoveMessage.RequestMoves;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.Catalog;
@@ -113,7 +114,7 @@ final class MoveRequests {
         for (Move move : request.moves()) {
             CompletableFuture<Void> prepared = move.to() != journal.id() && isMovable(move)
                     ? journal.prepareMove(move.pieceId())
-                    : CompletableFuture.completedFuture(null);
+                    : WatchedFuture.completedFuture(null);
             if (prepared.isDone()) {
                 ready.add(move);
             } else {

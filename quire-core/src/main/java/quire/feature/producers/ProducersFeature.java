@@ -3,6 +3,7 @@ package quire.feature.producers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.model.PassBudget;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.spi.Feature;
 import quire.spi.JournalContext;
@@ -25,7 +26,7 @@ public final class ProducersFeature implements Feature {
 
             @Override
             public CompletableFuture<List<ActiveProducer>> of(Route route, int most) {
-                return CompletableFuture.supplyAsync(
+                return WatchedFuture.supplyAsync(
                         () -> node.part(route.journal(), ProducerExpiry.class) instanceof ProducerExpiry part
                                 ? Producers.of(part.state())
                                         .table()

@@ -19,6 +19,7 @@ import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Range;
 import quire.model.Headroom;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.PieceView;
@@ -82,7 +83,7 @@ final class ActiveQueue {
     /** Any update undoes a note that it has no worker. */
     void showAttendance() {
         if (committed.isUnattended() && hasWorkers()) {
-            writer.awaitCommit(new CompletableFuture<>());
+            writer.awaitCommit(new WatchedFuture<>());
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import quire.feature.queues.delivery.Lease;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 
 /** One fetch's wish for messages. Any thread may call its public methods. */
@@ -25,7 +26,7 @@ public final class Claim {
     final int maxMessages;
     final boolean mayWait;
     final long arrivalMoment;
-    private final CompletableFuture<Grant> grant = new CompletableFuture<>();
+    private final CompletableFuture<Grant> grant = new WatchedFuture<>();
 
     /**
      * @param partitionIds the same list as in the worker's last claim, unless they have changed

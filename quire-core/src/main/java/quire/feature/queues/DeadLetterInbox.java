@@ -1,6 +1,6 @@
 package quire.feature.queues;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

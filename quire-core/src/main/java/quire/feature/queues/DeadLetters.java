@@ -1,7 +1,7 @@
 package quire.feature.queues;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
+import quire.model.StepFailedException;
 import quire.model.Ticks;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
@@ -81,7 +82,7 @@ final class DeadLetters {
     private CompletableFuture<?> drop(List<Range> dying) {
         return node.context.barrier().sync().thenAccept(isCurrent -> {
             if (!isCurrent) {
-                throw new IllegalStateException("no controller has confirmed that the group has no dead-letter topic");
+                throw new StepFailedException("no controller has confirmed that the group has no dead-letter topic");
             }
             if (queue.refresh() != null
                     && queue.deliveries.settings().deadLetterTopic().isEmpty()) {
@@ -150,7 +151,7 @@ final class DeadLetters {
                 .takeWhile(batch -> !batch.isTransactional() || batch.endOffset() <= stable)
                 .toList();
         if (settled.isEmpty()) {
-            throw new IllegalStateException("a transaction is still open");
+            throw new StepFailedException("a transaction is still open");
         }
         return settled;
     }
@@ -179,7 +180,7 @@ final class DeadLetters {
                         PeerCalls.Patience.once(5000))
                 .thenAccept(reply -> {
                     if (reply.filter(QueueMessage.LettersAppended::isCommitted).isEmpty()) {
-                        throw new IllegalStateException(reply.map(QueueMessage.LettersAppended::refusal)
+                        throw new StepFailedException(reply.map(QueueMessage.LettersAppended::refusal)
                                 .orElse("the dead-letter topic's leader doesn't answer"));
                     }
                 });

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import quire.model.WatchedFuture;
 
 /**
  * Stops new deliveries before a partition moves or its journal is handed over, and waits for the locks that are out. Locks don't
@@ -21,7 +22,7 @@ final class Drains {
     private static final long LINGER_MILLIS = 1500;
 
     private static final class Drain {
-        final CompletableFuture<Void> done = new CompletableFuture<>();
+        final CompletableFuture<Void> done = new WatchedFuture<>();
         long untilMillis;
     }
 
@@ -38,7 +39,7 @@ final class Drains {
             return known.done;
         }
         if (queuesOf.apply(pieceId).isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         Drain drain = new Drain();
         drain.untilMillis = nowMillis + PATIENCE_MILLIS;

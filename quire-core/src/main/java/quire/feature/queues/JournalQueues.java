@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.Queues;
 import quire.model.JournalMessage;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
@@ -95,7 +96,7 @@ final class JournalQueues implements JournalPart {
 
     @Override
     public CompletableFuture<Void> beforeMove(long pieceId) {
-        return led == null ? CompletableFuture.completedFuture(null) : led.drains.begin(pieceId, journal.nowMillis());
+        return led == null ? WatchedFuture.completedFuture(null) : led.drains.begin(pieceId, journal.nowMillis());
     }
 
     @Override

@@ -1,6 +1,6 @@
 package quire.feature.queues;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +11,7 @@ import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueState;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
@@ -25,7 +26,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         CompletableFuture<Boolean> confirmed = led.log().confirm();
         List<CompletableFuture<QueueStatus>> results =
                 orders.stream().map(this::execute).toList();
-        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(results.toArray(CompletableFuture[]::new))
                 .thenCombine(
                         confirmed,
                         (_, leads) -> results.stream()

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.model.StepFailedException;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Route;
@@ -49,7 +51,7 @@ final class QueueNode {
         return onEngine(context.partitions().read(topic, route, offset, maxBytes))
                 .thenApply(batches -> {
                     if (batches.isEmpty()) {
-                        throw new IllegalStateException("offset " + offset + " has just been removed");
+                        throw new StepFailedException("offset " + offset + " has just been removed");
                     }
                     frontEnd.charge(
                             topic.tenant(),
@@ -61,7 +63,7 @@ final class QueueNode {
 
     /** Runs it beside the engine, and completes like a read. */
     <T> CompletableFuture<T> parse(QueueHost frontEnd, Supplier<T> parser) {
-        return onEngine(CompletableFuture.supplyAsync(parser, frontEnd.parser()));
+        return onEngine(WatchedFuture.supplyAsync(parser, frontEnd.parser()));
     }
 
     <T> CompletableFuture<T> onEngine(CompletableFuture<T> elsewhere) {

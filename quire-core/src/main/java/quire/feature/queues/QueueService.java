@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.state.QueueState;
 import quire.model.OffsetGaps;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.spi.Inbox;
 import quire.spi.JournalContext;
@@ -49,7 +50,7 @@ public final class QueueService implements QueueDesk {
 
     /** Every group's queue in those of the partitions that this node serves. Any thread may call it, with a few hundred at a time. */
     public CompletableFuture<List<Map.Entry<String, QueueStatus>>> describeAll(List<Route> routes) {
-        return CompletableFuture.supplyAsync(
+        return WatchedFuture.supplyAsync(
                 () -> {
                     List<Map.Entry<String, QueueStatus>> queues = new ArrayList<>();
                     for (Route route : routes) {
@@ -156,7 +157,7 @@ public final class QueueService implements QueueDesk {
     @Override
     public CompletableFuture<QueueResult> acknowledge(
             QueueWorker worker, long partitionId, List<Acknowledgement> acknowledgements) {
-        CompletableFuture<QueueResult> result = new CompletableFuture<>();
+        CompletableFuture<QueueResult> result = new WatchedFuture<>();
         context.engine().execute(() -> {
             if (worker.queues.get(partitionId) instanceof ActiveQueue queue) {
                 queue.acknowledge(worker, acknowledgements, result);
@@ -192,7 +193,7 @@ public final class QueueService implements QueueDesk {
 
     @Override
     public CompletableFuture<Map<Long, QueueStatus>> order(String group, long ticket, List<QueueOrder> orders) {
-        return CompletableFuture.completedFuture(orders)
+        return WatchedFuture.completedFuture(orders)
                 .thenComposeAsync(_ -> send(group, ticket, orders), context.engine());
     }
 
@@ -208,7 +209,7 @@ public final class QueueService implements QueueDesk {
                         .add(order);
             }
         }
-        return CompletableFuture.allOf(byJournal.entrySet().stream()
+        return WatchedFuture.allOf(byJournal.entrySet().stream()
                         .map(each -> sendTo(each.getKey(), group, ticket, each.getValue(), statuses))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> statuses);
@@ -227,7 +228,7 @@ public final class QueueService implements QueueDesk {
                     reply.ifPresent(
                             answer -> answer.statuses().forEach(status -> statuses.put(status.partitionId(), status)));
                     return reply.isEmpty() || first.size() == orders.size()
-                            ? CompletableFuture.completedFuture(null)
+                            ? WatchedFuture.completedFuture(null)
                             : sendTo(journal, group, ticket, orders.subList(first.size(), orders.size()), statuses);
                 });
     }

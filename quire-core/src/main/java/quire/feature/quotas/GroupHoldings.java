@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenants;
 
@@ -55,7 +56,7 @@ public final class GroupHoldings {
 
     /** See {@link Peers#count}. */
     public CompletableFuture<Held> countElsewhere(String tenant) {
-        return peers instanceof Peers others ? others.count(tenant) : CompletableFuture.completedFuture(Held.NOTHING);
+        return peers instanceof Peers others ? others.count(tenant) : WatchedFuture.completedFuture(Held.NOTHING);
     }
 
     /** Negative for what goes. */

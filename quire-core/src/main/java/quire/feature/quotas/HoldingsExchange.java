@@ -20,6 +20,7 @@ import quire.feature.quotas.QuotaMessage.CountHoldings;
 import quire.feature.quotas.QuotaMessage.HoldingsCounted;
 import quire.feature.quotas.QuotaMessage.HoldingsHeard;
 import quire.feature.quotas.QuotaMessage.TenantHolding;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
@@ -97,7 +98,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     @Override
     public CompletableFuture<Held> count(String tenant) {
-        return toCount.computeIfAbsent(tenant, _ -> new CompletableFuture<>());
+        return toCount.computeIfAbsent(tenant, _ -> new WatchedFuture<>());
     }
 
     @Override
@@ -243,7 +244,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
                                 .forEach(row -> sums.merge(row.tenant(), row.held(), Held::plus))));
             }
         });
-        CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        WatchedFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .thenRun(() -> waiting.forEach((tenant, sum) -> sum.complete(sums.getOrDefault(tenant, Held.NOTHING))));
     }
 

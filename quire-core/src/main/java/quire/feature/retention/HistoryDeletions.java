@@ -9,6 +9,7 @@ import quire.feature.retention.LimitCheck.Due;
 import quire.model.Network;
 import quire.model.Outcome;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.partition.Partition;
 import quire.spi.ControlLog;
@@ -38,7 +39,7 @@ final class HistoryDeletions {
 
     /** Requests wait for the tick, so that one for many partitions takes few messages and entries. */
     CompletableFuture<Outcome> deleteBefore(Partition open, long offset) {
-        var request = new Request(open, offset, tick + 1, new CompletableFuture<>());
+        var request = new Request(open, offset, tick + 1, new WatchedFuture<>());
         waiting.add(request);
         return request.done();
     }

@@ -3,6 +3,7 @@ package quire.feature.retention;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 import quire.spi.ReadBarrier;
@@ -51,10 +52,10 @@ final class LimitCheck {
     /** Gives none if no controller answers. Their partitions stay due. */
     <T> CompletableFuture<List<T>> stillDue(List<Due<T>> decided) {
         if (decided.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return WatchedFuture.completedFuture(List.of());
         }
         if (nextAnswer == null) {
-            nextAnswer = new CompletableFuture<>();
+            nextAnswer = new WatchedFuture<>();
         }
         return nextAnswer.thenApply(isCurrent -> decided.stream()
                 .filter(due -> isCurrent && isAllowed(due))

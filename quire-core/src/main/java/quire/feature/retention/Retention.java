@@ -16,6 +16,7 @@ import quire.model.Network;
 import quire.model.OffsetRange;
 import quire.model.Outcome;
 import quire.model.PieceIds;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.model.metadata.Catalog;
@@ -77,7 +78,7 @@ public final class Retention implements JournalPart {
     /** Moves a partition's start up to an offset that lies in an earlier piece. Completes once the committed state shows that. */
     public CompletableFuture<Outcome> deleteHistoryBefore(Partition open, long offset) {
         return deletions == null
-                ? CompletableFuture.completedFuture(Outcome.NOT_LEADER)
+                ? WatchedFuture.completedFuture(Outcome.NOT_LEADER)
                 : deletions.deleteBefore(open, offset);
     }
 
@@ -230,7 +231,7 @@ public final class Retention implements JournalPart {
             return;
         }
         trimming = true;
-        commit(CompletableFuture.supplyAsync(() -> locate(points), node.maintenance()), log)
+        commit(WatchedFuture.supplyAsync(() -> locate(points), node.maintenance()), log)
                 .whenCompleteAsync((_, _) -> trimming = false, node.engine());
     }
 
@@ -239,7 +240,7 @@ public final class Retention implements JournalPart {
             return;
         }
         trimmingEvicted = true;
-        var located = CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new))
+        var located = WatchedFuture.allOf(searches.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> searches.stream()
                         .flatMap(search -> search.join().stream())
                         .toList());
@@ -249,7 +250,7 @@ public final class Retention implements JournalPart {
     private CompletableFuture<Outcome> commit(CompletableFuture<List<Due<Payload.Trim>>> located, ControlLog log) {
         return located.thenComposeAsync(limitCheck::stillDue, node.engine())
                 .thenCompose(trims -> trims.isEmpty()
-                        ? CompletableFuture.completedFuture(Outcome.OK)
+                        ? WatchedFuture.completedFuture(Outcome.OK)
                         : log.appendControl(new Payload.Trims(trims)));
     }
 

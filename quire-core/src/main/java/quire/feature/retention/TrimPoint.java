@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.BatchQuery;
 import quire.model.entry.Payload;
@@ -83,7 +84,7 @@ public record TrimPoint(long offset, long timeMillis, long bytesBefore, Slack sl
                 tenant,
                 replica,
                 node.evicted(),
-                search -> CompletableFuture.supplyAsync(
+                search -> WatchedFuture.supplyAsync(
                         () -> {
                             try {
                                 return search.run();

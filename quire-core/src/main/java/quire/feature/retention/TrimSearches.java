@@ -18,6 +18,7 @@ import quire.feature.retention.TrimMessage.TrimQuery;
 import quire.feature.retention.TrimMessage.TrimsLocated;
 import quire.model.FairQueue;
 import quire.model.Network;
+import quire.model.WatchedFuture;
 
 /**
  * This node's searches for where to trim sealed pieces. Tenants take turns, and the maintenance thread gets a few searches at
@@ -93,7 +94,7 @@ final class TrimSearches {
             round.add(waiting.remove(next));
         }
         isSearching = true;
-        CompletableFuture.supplyAsync(() -> search(round), maintenance)
+        WatchedFuture.supplyAsync(() -> search(round), maintenance)
                 .whenCompleteAsync((found, _) -> finish(found == null ? Map.of() : found), engine);
     }
 

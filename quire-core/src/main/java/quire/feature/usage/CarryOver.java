@@ -8,6 +8,7 @@ import java.util.stream.Gatherers;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageMessage.CarriedSaved;
 import quire.feature.usage.UsageMessage.SaveCarried;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Tenants;
 import quire.spi.NodeContext;
 
@@ -16,7 +17,7 @@ final class CarryOver {
     /** The only one that every cluster has, and that every node would choose whenever it came back. */
     private static final int JOURNAL = 0;
 
-    final CompletableFuture<Void> done = new CompletableFuture<>();
+    final CompletableFuture<Void> done = new WatchedFuture<>();
 
     private final NodeContext node;
     private final LeaderCalls leaders;

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import quire.model.WatchedFuture;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
@@ -50,7 +51,7 @@ final class ClusterClock {
         askedMillis = elapsedMillis();
         ownOffsetMillis = own;
         List<Long> offsets = new ArrayList<>(List.of(own));
-        var _ = CompletableFuture.allOf(node.cluster().topology().nodes().values().stream()
+        var _ = WatchedFuture.allOf(node.cluster().topology().nodes().values().stream()
                         .filter(other -> other.isRunning()
                                 && other.id() != node.config().self().node())
                         .limit(OTHERS_ASKED)

@@ -2,6 +2,7 @@ package quire.feature.usage;
 
 import java.util.concurrent.CompletableFuture;
 import quire.model.PassBudget;
+import quire.model.WatchedFuture;
 import quire.spi.ControlLog;
 
 /** One leader's work on its ledger's hours: it starts each new one, and has old ones archived and dropped. */
@@ -16,7 +17,7 @@ final class HourKeeper {
 
     private final int journal;
     private final ControlLog log;
-    private CompletableFuture<?> append = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> append = WatchedFuture.completedFuture(null);
     private long archivedBeforeSerial;
 
     HourKeeper(int journal, ControlLog log) {

@@ -17,6 +17,7 @@ import quire.model.Message;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topic;
 import quire.spi.ControlLog;
@@ -100,7 +101,7 @@ final class JournalUsage implements JournalPart {
 
     /** It visits all the journal's pieces, which is needed once after an upgrade, a restore or an adoption of topics. */
     private CompletableFuture<?> namePayers(ControlLog log) {
-        CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+        CompletableFuture<?> last = WatchedFuture.completedFuture(null);
         for (PieceView piece : journal.replica().state().partitions()) {
             if (piece.retainedBytes() == 0
                     || (ledger().payerOf(piece.id()) instanceof Payer payer && !isFormer(payer))) {
@@ -145,20 +146,20 @@ final class JournalUsage implements JournalPart {
     CompletableFuture<UsageStatement> statement(Predicate<String> isTenantWanted) {
         ControlLog log = led;
         if (log == null) {
-            return CompletableFuture.completedFuture(UsageStatement.EMPTY);
+            return WatchedFuture.completedFuture(UsageStatement.EMPTY);
         }
         return confirmedStatement(log, isTenantWanted).thenCompose(statement -> {
             boolean lacksPayers = hasUnnamedPieces()
                     || statement.balances().stream().anyMatch(each -> each.storedBytes() > 0 && isFormer(each.payer()));
             return lacksPayers && log.equals(led) && mayKeepBooks(log)
                     ? namePayers(log).thenCompose(_ -> confirmedStatement(log, isTenantWanted))
-                    : CompletableFuture.completedFuture(statement);
+                    : WatchedFuture.completedFuture(statement);
         });
     }
 
     private CompletableFuture<UsageStatement> confirmedStatement(ControlLog log, Predicate<String> isTenantWanted) {
         if (!log.equals(led) || !log.isOpen()) {
-            return CompletableFuture.completedFuture(UsageStatement.EMPTY);
+            return WatchedFuture.completedFuture(UsageStatement.EMPTY);
         }
         return log.confirm()
                 .thenApply(leads -> leads

@@ -14,6 +14,7 @@ import quire.feature.usage.UsageEntry.Report;
 import quire.feature.usage.UsageMessage.ReportSaved;
 import quire.feature.usage.UsageMessage.SaveReport;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.spi.NodeContext;
 
@@ -63,7 +64,7 @@ final class ReportSender {
 
     /** True once all that has been added is committed, or false after a few seconds. */
     CompletableFuture<Boolean> whenSaved() {
-        var saved = new CompletableFuture<Boolean>();
+        var saved = new WatchedFuture<Boolean>();
         waiters.add(new Waiter(tick + PATIENCE_TICKS, saved));
         advance();
         return saved;

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import quire.model.Outcome;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
@@ -37,7 +38,7 @@ public final class UsageArchive {
     private final UsageHost host;
 
     /** A node's journals take turns, so it has one small batch under way at most. */
-    private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> last = WatchedFuture.completedFuture(null);
 
     UsageArchive(NodeContext node, UsageHost host) {
         this.node = node;
@@ -78,11 +79,11 @@ public final class UsageArchive {
     }
 
     private <T> CompletableFuture<T> beside(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, node.maintenance()).thenApplyAsync(done -> done, node.engine());
+        return WatchedFuture.supplyAsync(work, node.maintenance()).thenApplyAsync(done -> done, node.engine());
     }
 
     private static <T> CompletableFuture<Void> inTurn(Collection<T> items, Function<T, CompletableFuture<Void>> step) {
-        CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> chain = WatchedFuture.completedFuture(null);
         for (T item : items) {
             chain = chain.thenCompose(_ -> step.apply(item));
         }

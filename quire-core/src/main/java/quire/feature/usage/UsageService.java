@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.model.PassBudget;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.spi.Inbox;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
@@ -84,7 +85,7 @@ public final class UsageService implements NodeService {
         return node.barrier()
                 .sync()
                 .thenCompose(
-                        isCurrent -> hasJournals() ? sender.whenSaved() : CompletableFuture.completedFuture(isCurrent));
+                        isCurrent -> hasJournals() ? sender.whenSaved() : WatchedFuture.completedFuture(isCurrent));
     }
 
     /**
@@ -97,13 +98,13 @@ public final class UsageService implements NodeService {
         if (!hasJournals()) {
             var own = new Balances();
             sender.unsent().forEach(charge -> own.of(charge.payer()).add(charge.traffic(), 0));
-            return CompletableFuture.completedFuture(
+            return WatchedFuture.completedFuture(
                     new UsageStatement(List.of(own.extract(LedgerExtract.NO_JOURNAL, isTenantWanted))));
         }
         List<CompletableFuture<UsageStatement>> parts = node.parts(JournalUsage.class).stream()
                 .map(journal -> journal.statement(isTenantWanted))
                 .toList();
-        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(parts.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> UsageStatement.of(
                         parts.stream().map(CompletableFuture::join).toList()));
     }

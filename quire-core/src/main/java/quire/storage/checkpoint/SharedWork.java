@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import quire.model.WatchedFuture;
 
 /**
  * Independent tasks that idle threads may help with. Their owner does those that nobody has begun, so it never waits for
@@ -19,7 +20,7 @@ final class SharedWork implements Runnable {
     private SharedWork(List<? extends Runnable> tasks) {
         this.tasks = tasks;
         while (outcomes.size() < tasks.size()) {
-            outcomes.add(new CompletableFuture<>());
+            outcomes.add(new WatchedFuture<>());
         }
     }
 

@@ -20,6 +20,7 @@ import quire.groups.coordinator.Futures;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.StaleMetadataException;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
@@ -100,7 +101,7 @@ public final class CompleteListing {
                 .exceptionallyComposeAsync(
                         failure -> nanoClock.getAsLong() - askedNanos > patienceNanos
                                         || !context.isConnected().getAsBoolean()
-                                ? CompletableFuture.failedFuture(failure)
+                                ? WatchedFuture.failedFuture(failure)
                                 : listPatiently(askedNanos, nextPauseMillis, context, request),
                         CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS, context.executor()));
     }
@@ -117,7 +118,7 @@ public final class CompleteListing {
                 // A confirmation waits for a follower that has just died, whose own answer the client may never get.
                 .thenComposeAsync(
                         parts -> plan.equals(plan(askedNanos, context))
-                                ? CompletableFuture.completedFuture(
+                                ? WatchedFuture.completedFuture(
                                         parts.stream().flatMap(List::stream).toList())
                                 : Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE),
                         context.executor());
@@ -160,7 +161,7 @@ public final class CompleteListing {
                                     .filter(journal -> !undoubted.contains(journal))
                                     .toList();
                             return doubted.isEmpty()
-                                    ? CompletableFuture.completedFuture(List.of())
+                                    ? WatchedFuture.completedFuture(List.of())
                                     : list(part, doubted, context, request);
                         },
                         context.executor());
@@ -171,7 +172,7 @@ public final class CompleteListing {
         return listings.list(part.coordinator(), journals, context.caller(), request, context.executor())
                 .thenCompose(groups -> part.share() != Share.OURS && !groups.isEmpty()
                         ? Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE)
-                        : CompletableFuture.completedFuture(groups));
+                        : WatchedFuture.completedFuture(groups));
     }
 
     /**

@@ -24,6 +24,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
@@ -47,7 +48,7 @@ public final class FindCoordinatorApi {
 
     private final Broker broker;
     private final FrontDoor frontDoor;
-    private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> creation = WatchedFuture.completedFuture(null);
 
     public FindCoordinatorApi(Broker broker, FrontDoor frontDoor) {
         this.broker = broker;
@@ -82,7 +83,7 @@ public final class FindCoordinatorApi {
                 && broker.cluster().catalog().topic(InternalTopics.GROUPS) == null) {
             return createShards().thenApply(_ -> answer(request, context));
         }
-        return CompletableFuture.completedFuture(answer(request, context));
+        return WatchedFuture.completedFuture(answer(request, context));
     }
 
     private synchronized CompletableFuture<?> createShards() {

@@ -42,6 +42,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 
 /** Listing, describing and deleting groups. */
@@ -296,7 +297,7 @@ public final class GroupAdminApis {
                 context,
                 groupIds.stream().distinct().toList(),
                 id -> !context.caller().mayOnGroup(operation, id)
-                        ? CompletableFuture.completedFuture(refusal.apply(id, Errors.GROUP_AUTHORIZATION_FAILED))
+                        ? WatchedFuture.completedFuture(refusal.apply(id, Errors.GROUP_AUTHORIZATION_FAILED))
                         : coordinator
                                 .ask(context.caller(), id, question)
                                 .exceptionally(failure -> refusal.apply(id, Errors.forException(failure))));

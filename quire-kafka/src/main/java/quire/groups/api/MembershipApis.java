@@ -44,6 +44,7 @@ import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 
 /** Joining, staying in and leaving a group, in the classic, the consumer and the share protocol. */
 public final class MembershipApis {
@@ -151,7 +152,7 @@ public final class MembershipApis {
     private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
         EmptyGroupId.refuse(context, request.groupId(), Errors.INVALID_GROUP_ID);
         if (coordinator.isOutOfSpace(request.groupId())) {
-            return CompletableFuture.failedFuture(TRY_LATER.exception());
+            return WatchedFuture.failedFuture(TRY_LATER.exception());
         }
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         // The answer can take minutes, so what waits for it holds on to nothing of the request but this.
@@ -182,7 +183,7 @@ public final class MembershipApis {
 
     private CompletableFuture<SyncGroupResponseData> sync(RequestContext context, SyncGroupRequestData request) {
         if (!new SyncGroupRequest(request, context.version()).areMandatoryProtocolTypeAndNamePresent()) {
-            return CompletableFuture.failedFuture(Errors.INCONSISTENT_GROUP_PROTOCOL.exception());
+            return WatchedFuture.failedFuture(Errors.INCONSISTENT_GROUP_PROTOCOL.exception());
         }
         EmptyGroupId.refuse(context, request.groupId(), Errors.INVALID_GROUP_ID);
         return coordinator
@@ -230,7 +231,7 @@ public final class MembershipApis {
                 ? coordinator
                         .mayBeDeposed(groupId)
                         .thenApply(deposed -> deposed ? Errors.NOT_COORDINATOR : ifCoordinating)
-                : CompletableFuture.completedFuture(error);
+                : WatchedFuture.completedFuture(error);
     }
 
     private static boolean isDeferred(Throwable failure) {
@@ -270,7 +271,7 @@ public final class MembershipApis {
             RequestContext context, ConsumerGroupHeartbeatRequestData request) {
         EmptyGroupId.refuse(context, request.groupId(), Errors.INVALID_REQUEST);
         if (request.memberEpoch() == 0 && coordinator.isOutOfSpace(request.groupId())) {
-            return CompletableFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()
+            return WatchedFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()
                     .setErrorCode(TRY_LATER.code())
                     .setErrorMessage("The cluster's disks are full."));
         }

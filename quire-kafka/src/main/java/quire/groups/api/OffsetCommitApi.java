@@ -33,6 +33,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
@@ -71,12 +72,12 @@ public final class OffsetCommitApi {
     CompletableFuture<OffsetCommitResponseData> commit(
             RequestContext context, OffsetCommitRequestData request, Committer committer) {
         if (coordinator.isOutOfSpace(request.groupId())) {
-            return CompletableFuture.completedFuture(
+            return WatchedFuture.completedFuture(
                     OffsetCommitRequest.getErrorResponse(request, Errors.COORDINATOR_NOT_AVAILABLE));
         }
         request.setRetentionTimeMs(Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
         if (!RequestLimits.isGroupId(request.groupId())) {
-            return CompletableFuture.completedFuture(
+            return WatchedFuture.completedFuture(
                     OffsetCommitRequest.getErrorResponse(request, Errors.INVALID_GROUP_ID));
         }
         // All the pieces are queued at once, so no later commit overtakes one.
@@ -85,7 +86,7 @@ public final class OffsetCommitApi {
             return commitPiece(context, request, _ -> {}, committer);
         }
         // The first asks for room for them all, so a commit that is too large is refused whole.
-        CompletableFuture<GroupTurn> firstTurn = new CompletableFuture<>();
+        CompletableFuture<GroupTurn> firstTurn = new WatchedFuture<>();
         CompletableFuture<Void> admitted = firstTurn.thenAccept(
                 turn -> turn.admission().commit(withoutUnknown(request, context.caller(), new ArrayList<>())));
         Consumer<GroupTurn> admitAll = turn -> {
@@ -117,7 +118,7 @@ public final class OffsetCommitApi {
                 .thenApply(Commit::response)
                 .exceptionallyCompose(failure -> Errors.maybeUnwrapException(failure) instanceof Doubt.Unsettled
                         ? context.onceSettled(() -> commitPiece(context, piece, first, committer))
-                        : CompletableFuture.completedFuture(
+                        : WatchedFuture.completedFuture(
                                 OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure))));
     }
 
@@ -125,7 +126,7 @@ public final class OffsetCommitApi {
     private static CompletableFuture<Commit> commitAny(
             GroupTurn turn, Committer committer, OffsetCommitRequestData request) {
         return request.topics().isEmpty()
-                ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
+                ? WatchedFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
                 : committer.apply(turn, request);
     }
 

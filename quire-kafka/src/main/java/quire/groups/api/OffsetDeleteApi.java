@@ -23,6 +23,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 
 /** Deletes some of a group's offsets. As in Kafka, each partition that doesn't exist gets an error of its own. */
 public record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
@@ -71,7 +72,7 @@ public record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
         }
         return deleted.thenComposeAsync(
                 done -> done.errorCode() != Errors.NONE.code()
-                        ? CompletableFuture.completedFuture(done)
+                        ? WatchedFuture.completedFuture(done)
                         : deleteFrom(end, group, topics, context)
                                 .thenApplyAsync(rest -> combine(done, rest), context.executor()),
                 context.executor());

@@ -43,6 +43,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
 /** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
@@ -121,7 +122,7 @@ public final class OffsetFetchApi {
         }
         if (group.memberId() == null && group.memberEpoch() >= 0) {
             // The library would look the null up among the members.
-            return CompletableFuture.failedFuture(Errors.UNKNOWN_MEMBER_ID.exception());
+            return WatchedFuture.failedFuture(Errors.UNKNOWN_MEMBER_ID.exception());
         }
         Function<GroupTurn, CompletableFuture<OffsetFetchResponseGroup>> question = turn -> {
             budget.requireRoom();
@@ -136,7 +137,7 @@ public final class OffsetFetchApi {
         };
         boolean allKnown =
                 group.topics() == null || group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
-        return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
+        return (allKnown ? WatchedFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
                         ? coordinator.askOnceLoaded(context.caller(), group.groupId(), question)
                         : Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
@@ -183,7 +184,7 @@ public final class OffsetFetchApi {
                 addMissing(unstable, stored);
             }
             if (stored.topics().isEmpty()) {
-                return CompletableFuture.completedFuture(stored);
+                return WatchedFuture.completedFuture(stored);
             }
             OffsetFetchRequestGroup listed = group.duplicate()
                     .setTopics(stored.topics().stream()

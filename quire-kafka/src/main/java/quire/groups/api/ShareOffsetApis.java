@@ -1,6 +1,6 @@
 package quire.groups.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -33,6 +33,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
 /** DescribeTransactions and ListTransactions. */
@@ -84,7 +85,7 @@ public record TransactionAdminApis(Broker broker) {
             RequestContext context, String id) {
         var described = new DescribeTransactionsResponseData.TransactionState().setTransactionalId(id);
         if (!mayDescribe(context.caller(), id)) {
-            return CompletableFuture.completedFuture(
+            return WatchedFuture.completedFuture(
                     described.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
         }
         return broker.service(TransactionDesk.class)

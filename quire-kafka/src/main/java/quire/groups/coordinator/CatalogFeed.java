@@ -20,6 +20,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import quire.kafka.cluster.TopicIds;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
@@ -98,7 +99,7 @@ final class CatalogFeed {
 
     /** Completes once the library has every change that was reported before the call. */
     CompletableFuture<Void> caughtUp() {
-        return CompletableFuture.runAsync(this::publishChanges, worker::run);
+        return WatchedFuture.runAsync(this::publishChanges, worker::run);
     }
 
     private void publishChanges() {

@@ -32,6 +32,7 @@ import quire.groups.limits.HeldElsewhereException;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.kafka.ThreadProgress;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
@@ -92,7 +93,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
     private CompletableFuture<Boolean> endTransaction(int shard, String transactionalId, Decision decision) {
         return shards instanceof Shards running && running.serving(shard) instanceof HostedShard hosted
                 ? hosted.endTransaction(transactionalId, decision)
-                : CompletableFuture.completedFuture(false);
+                : WatchedFuture.completedFuture(false);
     }
 
     /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */
@@ -146,7 +147,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         Shards running = shards;
         HostedShard hosted = running == null ? null : running.serving(shard);
         if (running != null && hosted == null && running.isStuck(shard)) {
-            return CompletableFuture.failedFuture(new GroupDeferredException());
+            return WatchedFuture.failedFuture(new GroupDeferredException());
         }
         if (running == null || hosted == null) {
             return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
@@ -172,7 +173,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
             Throwable failure, String groupId, long appliedVersion, Topology applied, BooleanSupplier holdsAsMuch) {
         Throwable cause = Errors.maybeUnwrapException(failure);
         if (!(cause instanceof PolicyViolationException || cause instanceof GroupMaxSizeReachedException)) {
-            return CompletableFuture.failedFuture(failure);
+            return WatchedFuture.failedFuture(failure);
         }
         BooleanSupplier stillHolds = () -> quotasVersion() == appliedVersion
                 && holdsAsMuch.getAsBoolean()
@@ -185,7 +186,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                                 claim.isBorneOutBy(held) && hasCoordinatorsOf(applied) && stillHolds.getAsBoolean()))
                 : afterSync(stillHolds);
         return isRight.thenCompose(
-                right -> right ? CompletableFuture.failedFuture(failure) : refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+                right -> right ? WatchedFuture.failedFuture(failure) : refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
     }
 
     private CompletableFuture<Boolean> afterSync(BooleanSupplier check) {
@@ -223,7 +224,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         int shard = Shards.shardOf(groupId, topic);
         return broker.led(topic.birthJournal(shard)) instanceof LedJournal journal
                 ? journal.confirm().thenApply(leads -> !leads)
-                : CompletableFuture.completedFuture(!isAssignedHere(topic, shard));
+                : WatchedFuture.completedFuture(!isAssignedHere(topic, shard));
     }
 
     /** The caller's groups in these journals. It fails unless this node coordinates all their shards. */
@@ -264,9 +265,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         return broker.sync()
                 .thenCompose(isCurrent -> !isCurrent
                         ? refuse(Errors.COORDINATOR_NOT_AVAILABLE)
-                        : shards instanceof Shards running
-                                ? running.caughtUp()
-                                : CompletableFuture.completedFuture(null));
+                        : shards instanceof Shards running ? running.caughtUp() : WatchedFuture.completedFuture(null));
     }
 
     /** For work that the engine's thread must not do. */
@@ -278,7 +277,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         return Futures.all(journals.stream().map(LedJournal::confirm).toList())
                 .thenCompose(confirmed -> confirmed.contains(false)
                         ? refuse(Errors.COORDINATOR_NOT_AVAILABLE)
-                        : CompletableFuture.completedFuture(true));
+                        : WatchedFuture.completedFuture(true));
     }
 
     /** Without a controller, the journal's row may go on naming this node long after it has been deposed. */

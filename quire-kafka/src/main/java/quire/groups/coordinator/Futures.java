@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import quire.kafka.RequestContext;
+import quire.model.WatchedFuture;
 
 public final class Futures {
     private static final int ITEMS_AT_A_TIME = 256;
@@ -13,7 +14,7 @@ public final class Futures {
     private Futures() {}
 
     public static <T> CompletableFuture<T> refuse(Errors error) {
-        return CompletableFuture.failedFuture(error.exception());
+        return WatchedFuture.failedFuture(error.exception());
     }
 
     /**
@@ -22,7 +23,7 @@ public final class Futures {
      */
     public static <I, T> CompletableFuture<List<T>> each(
             RequestContext context, List<I> items, Function<I, CompletableFuture<T>> question) {
-        CompletableFuture<List<T>> answers = CompletableFuture.completedFuture(new ArrayList<>());
+        CompletableFuture<List<T>> answers = WatchedFuture.completedFuture(new ArrayList<>());
         for (int from = 0; from < items.size(); from += ITEMS_AT_A_TIME) {
             List<I> some = items.subList(from, Math.min(from + ITEMS_AT_A_TIME, items.size()));
             boolean first = from == 0;
@@ -42,7 +43,7 @@ public final class Futures {
 
     /** The results in the same order. */
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(futures.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }
 }

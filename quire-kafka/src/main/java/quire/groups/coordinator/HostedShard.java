@@ -32,6 +32,7 @@ import quire.groups.scheduling.FairScheduler;
 import quire.groups.scheduling.GroupTimers;
 import quire.groups.scheduling.GroupWork;
 import quire.kafka.Caller;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Topic;
@@ -61,7 +62,7 @@ final class HostedShard implements GroupWork {
     private final GroupMemory memory;
     private final Catalog catalog;
     private final OffsetRemovals removals;
-    private final CompletableFuture<Void> activated = new CompletableFuture<>();
+    private final CompletableFuture<Void> activated = new WatchedFuture<>();
     private @Nullable GroupCoordinatorShard state;
     private @Nullable GroupMetadataManager groups;
     private @Nullable OffsetLeases leases;
@@ -214,7 +215,7 @@ final class HostedShard implements GroupWork {
     CompletableFuture<Boolean> endTransaction(String transactionalId, Decision decision) {
         return inTurnOf(Topic.tenantOf(transactionalId), false, () -> {
             CompletableFuture<Boolean> ended =
-                    log.isOutOfSpace() ? CompletableFuture.completedFuture(false) : transactions.end(decision);
+                    log.isOutOfSpace() ? WatchedFuture.completedFuture(false) : transactions.end(decision);
             settle(null, false);
             return ended;
         });
@@ -224,7 +225,7 @@ final class HostedShard implements GroupWork {
         for (PendingOffsets.Transaction open : transactions.takeOverdue()) {
             var _ = desk.askDecision(open.producer, open.serial)
                     .thenCompose(decision -> decision.equals(Decision.NONE) || !isActive()
-                            ? CompletableFuture.completedFuture(false)
+                            ? WatchedFuture.completedFuture(false)
                             : endTransaction(open.producer.transactionalId(), decision));
         }
     }
@@ -236,7 +237,7 @@ final class HostedShard implements GroupWork {
     }
 
     private <T> CompletableFuture<T> inTurnOf(String tenant, boolean refusable, Supplier<CompletableFuture<T>> task) {
-        CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
+        CompletableFuture<CompletableFuture<T>> started = new WatchedFuture<>();
         Runnable start = () -> {
             try {
                 loadIfPutOff();
@@ -265,7 +266,7 @@ final class HostedShard implements GroupWork {
     private CompletableFuture<Void> write(
             @Nullable String groupId, Supplier<CoordinatorResult<Void, CoordinatorRecord>> operation) {
         if (closed) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         var written = library.runtime().scheduleWriteOperation("upkeep", partition, _ -> operation.get());
         scheduler.runEvents();
@@ -290,10 +291,9 @@ final class HostedShard implements GroupWork {
                 // It waits for its tenant's turn first.
                 .thenRunAsync(() -> {}, scheduler.laneOf(tenant))
                 .thenComposeAsync(
-                        _ -> CompletableFuture.allOf(write(null, some), write(null, () -> forgetQueuesOf(topics))),
+                        _ -> WatchedFuture.allOf(write(null, some), write(null, () -> forgetQueuesOf(topics))),
                         scheduler.laneOf(EXPIRY_LANE))
-                .thenCompose(
-                        _ -> more.get() ? deleteOffsetsOf(tenant, topics) : CompletableFuture.completedFuture(null));
+                .thenCompose(_ -> more.get() ? deleteOffsetsOf(tenant, topics) : WatchedFuture.completedFuture(null));
     }
 
     private CoordinatorResult<Void, CoordinatorRecord> forgetQueuesOf(List<DeletedTopic> topics) {
@@ -310,7 +310,7 @@ final class HostedShard implements GroupWork {
                 .thenComposeAsync(_ -> evictSome(tenant, more), scheduler.laneOf(tenant))
                 .thenCompose(_ -> more.get()
                         ? evict(tenant)
-                        : CompletableFuture.runAsync(() -> log.forgetTenant(tenant), scheduler.housekeeping()))
+                        : WatchedFuture.runAsync(() -> log.forgetTenant(tenant), scheduler.housekeeping()))
                 .whenComplete((_, failure) -> {
                     removals.end(tenant, 1);
                     if (failure != null) {

@@ -21,6 +21,7 @@ import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpress
 import quire.groups.scheduling.PatternMatcher;
 import quire.kafka.Caller;
 import quire.kafka.names.Namespace;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
@@ -110,7 +111,7 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
                     own.principal().equals(caller.principal()) ? caller : own, Namespace.ofPattern(pattern, groupId));
         }));
         others.remove(new View(caller, caller.namespace()));
-        var all = CompletableFuture.completedFuture(matches);
+        var all = WatchedFuture.completedFuture(matches);
         for (var other : others.entrySet()) {
             all = all.thenCompose(_ -> match(task, groupId, other.getKey().caller, other.getKey().style))
                     .thenApply(again -> {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
+import quire.model.WatchedFuture;
 
 /**
  * The share groups whose queues are being started, reset or dropped. Each of those takes several turns, and what the library records at
@@ -33,10 +34,10 @@ final class QueueChanges {
     /** For a group without members. */
     <T> CompletableFuture<T> administer(String groupId, Supplier<CompletableFuture<T>> change) {
         if (starts.containsKey(groupId) || !administered.add(groupId)) {
-            return CompletableFuture.failedFuture(
+            return WatchedFuture.failedFuture(
                     Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("The group's queues are being changed."));
         }
-        return CompletableFuture.completedFuture(change)
+        return WatchedFuture.completedFuture(change)
                 .thenCompose(Supplier::get)
                 .whenComplete((_, _) -> administered.remove(groupId));
     }

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import quire.groups.log.RecordKeys;
 import quire.groups.log.ShardLog;
 import quire.kafka.cluster.TopicIds;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 
 /**
@@ -99,9 +100,9 @@ final class ShardLoader {
     CompletableFuture<Void> replayInto(CoordinatorPlayback<CoordinatorRecord> state) {
         if (isEmpty) {
             markLoaded(state);
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
-        CompletableFuture<Void> loaded = new CompletableFuture<>();
+        CompletableFuture<Void> loaded = new WatchedFuture<>();
         shard.log
                 .replay((key, value) -> replay(key, value, state))
                 .thenRunAsync(

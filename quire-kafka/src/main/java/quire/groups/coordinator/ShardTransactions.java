@@ -24,6 +24,7 @@ import quire.groups.log.RecordKeys;
 import quire.groups.log.ShardLog;
 import quire.groups.scheduling.FairScheduler;
 import quire.kafka.cluster.TopicIds;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
@@ -115,7 +116,7 @@ final class ShardTransactions {
             var _ = libraryWrite.apply(
                     committed.stream().map(PendingOffset::record).toList());
             if (log.nextOffset() < before + committed.size()) {
-                return CompletableFuture.completedFuture(false);
+                return WatchedFuture.completedFuture(false);
             }
         }
         Stream<PendingOffset> overtaken = committed.stream()

@@ -28,6 +28,7 @@ import quire.broker.LedJournal;
 import quire.feature.transactions.coordinator.TransactionDesk;
 import quire.groups.limits.GroupMemory;
 import quire.groups.log.ShardLog;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
@@ -161,7 +162,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         }
         int step = Math.min(left.size(), SHARDS_PER_DELETION_STEP);
         var deletions = left.stream().limit(step).map(hosted -> hosted.deleteOffsetsOf(tenant, topics));
-        CompletableFuture.allOf(deletions.toArray(CompletableFuture[]::new))
+        WatchedFuture.allOf(deletions.toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> deleteOffsetsOf(tenant, topics, left.subList(step, left.size())));
     }
 
@@ -260,7 +261,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         private volatile @Nullable Tenure tenure;
         private volatile @Nullable HostedShard hosted;
         /** Completes when no earlier log of this shard has an append outstanding. */
-        private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
+        private CompletableFuture<?> settled = WatchedFuture.completedFuture(null);
 
         Shard(int index) {
             this.index = index;
@@ -357,7 +358,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         final LedJournal journal;
         final Set<String> unloadable = new HashSet<>();
         final AtomicInteger failedReads = new AtomicInteger();
-        final CompletableFuture<Void> loaded = new CompletableFuture<>();
+        final CompletableFuture<Void> loaded = new WatchedFuture<>();
         int attempts;
         int checks;
         int checksBeforeReload = 1;

@@ -1,6 +1,6 @@
 package quire.groups.coordinator;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +45,7 @@ import quire.kafka.Caller;
 import quire.kafka.QueueStart;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
@@ -178,7 +179,7 @@ public final class ShareGroupTurn {
                 (errorOf(topic, statuses) == Errors.NONE ? started : failed).put(topic.topicId(), indexes);
             }
             return shard.group(groupId) instanceof ShareGroup
-                    ? CompletableFuture.allOf(
+                    ? WatchedFuture.allOf(
                             write(state -> state.initializeShareGroupState(groupId, started)),
                             write(state -> state.uninitializeShareGroupState(groupId, failed)))
                     : completedFuture(null);
@@ -355,7 +356,7 @@ public final class ShareGroupTurn {
                         "share-group",
                         "a share group",
                         failure,
-                        (error, message) -> CompletableFuture.failedFuture(error.exception(message)),
+                        (error, message) -> WatchedFuture.failedFuture(error.exception(message)),
                         LOG));
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quire.groups.limits.Footprint;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupUsage;
+import quire.model.StepFailedException;
 import quire.model.metadata.Topic;
 
 /**
@@ -82,7 +83,7 @@ public final class ShardIndex {
             bytesLeftOut += largest.get().getValue();
         }
         if (memory.roomToIndex(false) < 0) {
-            throw new IllegalStateException("this node has no memory left to index it");
+            throw new StepFailedException("this node has no memory left to index it");
         }
     }
 

@@ -20,6 +20,7 @@ import quire.broker.BatchWriter;
 import quire.broker.LedJournal;
 import quire.groups.limits.GroupMemory;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
 import quire.spi.Leadership;
@@ -41,7 +42,7 @@ public final class ShardLog {
     private static final int GROWTH_FACTOR = 3;
 
     private static final int SLACK_BYTES = 32 << 10;
-    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+    private static final CompletableFuture<Void> DONE = WatchedFuture.completedFuture(null);
 
     private final BatchWriter broker;
     private final ShardReader reader;
@@ -50,7 +51,7 @@ public final class ShardLog {
     private final Runnable onFailure;
     private final AtomicBoolean inDoubt;
     private final long startOffset;
-    private final CompletableFuture<Void> settled = new CompletableFuture<>();
+    private final CompletableFuture<Void> settled = new WatchedFuture<>();
 
     private long position = LOADED_POSITION;
     private long nextOffset;
@@ -182,7 +183,7 @@ public final class ShardLog {
     /** Any prefix of the records may commit. The result completes once they all have, and every earlier write too. */
     public CompletableFuture<Void> appendBesideLibrary(List<SimpleRecord> records) {
         if (ended) {
-            return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+            return WatchedFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
         }
         CompletableFuture<Void> committed =
                 records.isEmpty() ? lastWrite : write(ShardBatches.ofIndependent(records), () -> {});
@@ -243,7 +244,7 @@ public final class ShardLog {
     /** The result fails unless all the batches commit. Otherwise it completes after {@code whenCommitted} has run. */
     private CompletableFuture<Void> write(List<byte[]> batches, Runnable whenCommitted) {
         begin(batches.size());
-        CompletableFuture<Void> committed = new CompletableFuture<>();
+        CompletableFuture<Void> committed = new WatchedFuture<>();
         for (byte[] batch : batches) {
             boolean last = batch == batches.getLast();
             long expectedOffset = nextOffset;

@@ -11,6 +11,8 @@ import java.util.function.LongUnaryOperator;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import quire.broker.LedJournal;
+import quire.model.StepFailedException;
+import quire.model.WatchedFuture;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -42,7 +44,7 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
     private CompletableFuture<Void> readFrom(long from, long endOffset, LongUnaryOperator nextWanted, Visitor visitor) {
         long offset = nextWanted.applyAsLong(from);
         if (offset >= endOffset) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         // Commits wait for a loading, and the pace of backlogs is at its lowest just after a failover.
         return journal.readForWrite(topic, route(), offset, PIECE_BYTES)
@@ -58,13 +60,13 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
 
     private static List<Record> recordsOf(List<CommittedBatch> batches, long from, long endOffset) {
         if (batches.isEmpty()) {
-            throw new IllegalStateException("offset " + from + " is no longer retained");
+            throw new StepFailedException("offset " + from + " is no longer retained");
         }
         List<Record> records = new ArrayList<>();
         long offset = from;
         for (CommittedBatch batch : batches) {
             if (batch.bytes().baseOffset() > offset) {
-                throw new IllegalStateException("offset " + offset + " is missing");
+                throw new StepFailedException("offset " + offset + " is missing");
             }
             if (offset < endOffset) {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes().array()))

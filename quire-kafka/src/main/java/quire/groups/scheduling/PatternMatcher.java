@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor.TaskRunnable;
+import quire.model.WatchedFuture;
 
 /**
  * Runs the library's matching of patterns against topics' names, beside the coordinator's thread.
@@ -39,7 +40,7 @@ public final class PatternMatcher {
     /** A tenant's tasks run one after another. One that is no longer wanted fails at the end of its turn. */
     public <R> CompletableFuture<R> match(
             String tenant, Supplier<Collection<String>> names, BooleanSupplier wanted, TaskRunnable<R> task) {
-        CompletableFuture<R> result = new CompletableFuture<>();
+        CompletableFuture<R> result = new WatchedFuture<>();
         CompletableFuture<?> before = lastByTenant.put(tenant, result);
         Thread thread = threads.newThread(() -> {
             turn.acquireUninterruptibly();

@@ -15,6 +15,7 @@ import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Audited;
 import quire.kafka.spec.MessageField;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 
 /** Stands between clients and every handler. It checks what a request needs, and tells the audit log. */
 public final class AccessPolicy {
@@ -48,7 +49,7 @@ public final class AccessPolicy {
         Errors refusal = refusalOf(access, context, false);
         if (refusal != Errors.NONE) {
             RequestAudit.refused(context, refusal);
-            return CompletableFuture.failedFuture(refusal.exception());
+            return WatchedFuture.failedFuture(refusal.exception());
         }
         CompletableFuture<? extends ApiMessage> reply = api.handler().apply(context, request);
         if (audited != Audited.ALWAYS) {

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import quire.broker.ClusterView;
 import quire.broker.ServingState;
+import quire.model.WatchedFuture;
 
 /** How long each sort of request waits for a controller to confirm this node's metadata. */
 final class MetadataWaits {
@@ -34,7 +35,7 @@ final class MetadataWaits {
 
     private CompletableFuture<Boolean> request(long patienceMillis) {
         if (broker.servingState() != ServingState.SERVING) {
-            return CompletableFuture.completedFuture(false);
+            return WatchedFuture.completedFuture(false);
         }
         return broker.sync().completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS);
     }
@@ -51,7 +52,7 @@ final class MetadataWaits {
     private CompletableFuture<Boolean> requestUntil(long deadlineNanos) {
         return request()
                 .thenCompose(synced -> synced || System.nanoTime() - deadlineNanos > 0
-                        ? CompletableFuture.completedFuture(synced)
-                        : CompletableFuture.completedFuture(deadlineNanos).thenComposeAsync(this::requestUntil, SOON));
+                        ? WatchedFuture.completedFuture(synced)
+                        : WatchedFuture.completedFuture(deadlineNanos).thenComposeAsync(this::requestUntil, SOON));
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import quire.broker.FrontEndPeers;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeCondition;
@@ -48,9 +49,9 @@ public final class OldLeaders implements FrontEndPeers.Listener {
     CompletableFuture<Void> whenAnswered(int node, long topic) {
         Topology topology = broker.cluster().topology();
         if (node == broker.nodeId() || !(topology.node(node) instanceof NodeInfo old) || !old.isRunning()) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
-        var done = new CompletableFuture<Void>()
+        var done = new WatchedFuture<Void>()
                 .completeOnTimeout(
                         null,
                         topology.conditionOf(node) == NodeCondition.HEALTHY ? HEALTHY_MILLIS : DEMOTED_MILLIS,

@@ -21,6 +21,7 @@ import quire.broker.ServingState;
 import quire.kafka.Caller;
 import quire.kafka.FrontDoor;
 import quire.kafka.names.Namespace;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.JournalRow;
@@ -290,14 +291,14 @@ public final class PartitionLocator {
     /** For a partition that {@link #hasJustArrived}. See {@link OldLeaders#whenAnswered}. */
     public CompletableFuture<Void> whenOldLeaderHasAnswered(Topic topic, Route route) {
         int source = hasJustMovedHere(route) ? topology().journal(route.from()).leader() : JournalRow.NOBODY;
-        return CompletableFuture.allOf(
+        return WatchedFuture.allOf(
                 oldLeaders.whenAnswered(takeovers.oldLeaderOf(route.journal()), topic.number()),
                 oldLeaders.whenAnswered(source, topic.number()));
     }
 
     /** See {@link OldLeaders#whenAnswered}. */
     public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, Topic topic) {
-        return CompletableFuture.allOf(nodes.stream()
+        return WatchedFuture.allOf(nodes.stream()
                 .map(node -> oldLeaders.whenAnswered(node, topic.number()))
                 .toArray(CompletableFuture<?>[]::new));
     }
@@ -348,7 +349,7 @@ public final class PartitionLocator {
                 .distinct()
                 .mapToObj(suspects::get)
                 .toArray(CompletableFuture[]::new);
-        return verdicts.length == 0 ? null : CompletableFuture.allOf(verdicts);
+        return verdicts.length == 0 ? null : WatchedFuture.allOf(verdicts);
     }
 
     /** Empty if there is no such partition. */
@@ -407,7 +408,7 @@ public final class PartitionLocator {
     public CompletableFuture<List<Location>> locateReplicasForCertain(List<Question> questions, Executor executor) {
         return locateForCertain(questions, executor).thenCompose(found -> {
             if (!found.contains(NOT_LEADER)) {
-                return CompletableFuture.completedFuture(found);
+                return WatchedFuture.completedFuture(found);
             }
             for (int i = 0; i < found.size(); i++) {
                 PartitionRef partition = questions.get(i).partition();
@@ -425,7 +426,7 @@ public final class PartitionLocator {
     /** Completes once those that are about to be served here are, or after {@link #EARLY_MILLIS}. */
     public CompletableFuture<Void> awaitArrivals(List<Question> questions, Executor executor) {
         return questions.isEmpty()
-                ? CompletableFuture.completedFuture(null)
+                ? WatchedFuture.completedFuture(null)
                 : arrivals.await(questions, this::isEarly, executor);
     }
 
@@ -462,7 +463,7 @@ public final class PartitionLocator {
                                 : journal.confirm());
             }
         }
-        return CompletableFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))
                 .thenApplyAsync(
                         _ -> {
                             found.replaceAll(location ->

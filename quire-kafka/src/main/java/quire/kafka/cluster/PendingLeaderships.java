@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import quire.broker.Broker;
+import quire.model.WatchedFuture;
 
 /**
  * Lets a look-up wait for partitions that are about to be served here. A consumer's first question to a new leader often
@@ -44,7 +45,7 @@ final class PendingLeaderships implements Broker.Listener {
     private <T> CompletableFuture<Void> awaitFrom(
             T first, Iterator<T> rest, Predicate<T> isEarly, long deadlineNanos, Executor executor) {
         // It listens before it looks, or news between the two would be missed.
-        var news = new CompletableFuture<Void>();
+        var news = new WatchedFuture<Void>();
         waiting.add(news);
         T awaited = first;
         boolean early = isEarly.test(awaited);
@@ -55,7 +56,7 @@ final class PendingLeaderships implements Broker.Listener {
         long leftNanos = deadlineNanos - System.nanoTime();
         if (!early || leftNanos <= 0) {
             waiting.remove(news);
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         T next = awaited;
         return news.completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS)

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.broker.Broker;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topology;
@@ -91,7 +92,7 @@ final class RecentTakeovers implements Broker.Listener {
                                 false,
                                 nanos.getAsLong(),
                                 isSlow ? SLOW_NODES_NANOS : 0,
-                                new CompletableFuture<>()));
+                                new WatchedFuture<>()));
             } else {
                 byJournal.remove(id);
             }

@@ -19,6 +19,7 @@ import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.Screen;
 import quire.kafka.spec.Cost;
 import quire.model.TokenBucket;
+import quire.model.WatchedFuture;
 
 /**
  * Serves a request whose answer comes as a future. Whichever of the request and the reply is large is dealt with in the
@@ -68,7 +69,7 @@ final class AsyncCall {
             }
             answer = handler.apply(body);
         } catch (ExcessiveRequestException e) {
-            answer = CompletableFuture.failedFuture(e);
+            answer = WatchedFuture.failedFuture(e);
         }
         if (!answer.isDone() && exchange.lane.route.cost().reply() == Cost.Reply.AWAITS_MEMBERS) {
             body = Screen.of(exchange.header().apiKey(), exchange.version()).excerpt(body);

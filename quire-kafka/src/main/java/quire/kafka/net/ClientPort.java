@@ -28,6 +28,7 @@ import quire.broker.Broker;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.kafka.ThreadProgress;
+import quire.model.WatchedFuture;
 import quire.pacing.ClientLoop;
 import quire.pacing.Transport;
 import quire.security.Tls;
@@ -126,7 +127,7 @@ public final class ClientPort {
 
     /** Closes every connection once it has had the replies that are ready. */
     public CompletableFuture<Void> dismissClients() {
-        return CompletableFuture.allOf(
+        return WatchedFuture.allOf(
                 loops.values().stream().map(Loop::dismissClients).toArray(CompletableFuture[]::new));
     }
 

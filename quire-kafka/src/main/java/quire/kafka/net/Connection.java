@@ -18,6 +18,7 @@ import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.spec.OnDisconnect;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.pacing.LateBytes;
 import quire.pacing.SocketCancellation;
 
@@ -438,7 +439,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             loop.alarms().set(new LongPollTimers.Alarm(channel::close), FAREWELL_MILLIS);
             attendSoon();
         }
-        CompletableFuture<Void> closed = new CompletableFuture<>();
+        CompletableFuture<Void> closed = new WatchedFuture<>();
         channel.closeFuture().addListener(_ -> closed.complete(null));
         return closed;
     }

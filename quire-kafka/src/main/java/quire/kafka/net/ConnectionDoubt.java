@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import quire.kafka.Doubt;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.pacing.LateBytes;
 
 /** Settles a {@link Doubt} on its connection's loop. It sets a timer only if a handler asks. */
@@ -13,7 +14,7 @@ final class ConnectionDoubt implements Doubt {
     private final long silentFromNanos;
     private final RequestCancellation socket;
     private final BooleanSupplier mayHideHangUp;
-    private final CompletableFuture<Void> settled = new CompletableFuture<>();
+    private final CompletableFuture<Void> settled = new WatchedFuture<>();
     private volatile boolean cleared;
 
     /** @param mayHideHangUp asked on the loop, about the requests behind this one */

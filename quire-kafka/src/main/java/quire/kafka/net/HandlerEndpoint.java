@@ -1,12 +1,12 @@
 package quire.kafka.net;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiMessage;
 import quire.kafka.RequestContext;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
 import quire.kafka.spec.OnDisconnect;
+import quire.model.WatchedFuture;
 
 /** Runs a handler: on the loop if the request is small, and otherwise in the background. */
 public record HandlerEndpoint(ApiSpec spec, ApiSpec.Handler<ApiMessage> handler) implements Endpoint {
@@ -20,7 +20,7 @@ public record HandlerEndpoint(ApiSpec spec, ApiSpec.Handler<ApiMessage> handler)
                         ? context.onceSettled(() -> handler.apply(context, request))
                         : handler.apply(context, request);
             } catch (RuntimeException e) {
-                return CompletableFuture.failedFuture(e);
+                return WatchedFuture.failedFuture(e);
             }
         });
     }

@@ -1,6 +1,5 @@
 package quire.kafka.net;
 
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
@@ -14,6 +13,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 
 /** Kafka's feature levels. Three say something true of Quire: it has the {@code consumer} protocol, share groups, and KIP-890's transactions. */
 public final class KafkaFeatures {
@@ -52,7 +52,7 @@ public final class KafkaFeatures {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST),
                 Audited.IF_REFUSED,
                 OnDisconnect.SKIP,
-                (_, _) -> CompletableFuture.failedFuture(Errors.INVALID_UPDATE_VERSION.exception(
+                (_, _) -> WatchedFuture.failedFuture(Errors.INVALID_UPDATE_VERSION.exception(
                         "Quire's features come with its release, and their levels can't be changed.")));
     }
 }

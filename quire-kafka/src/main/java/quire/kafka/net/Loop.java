@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import quire.kafka.KafkaConfig;
 import quire.kafka.net.share.Counter;
 import quire.kafka.net.share.Shares;
+import quire.model.WatchedFuture;
 import quire.spi.ReadBarrier;
 
 /**
@@ -130,9 +131,9 @@ public final class Loop implements ReadBarrier.Scheduler {
     }
 
     CompletableFuture<Void> dismissClients() {
-        return CompletableFuture.supplyAsync(() -> List.copyOf(connections), this)
+        return WatchedFuture.supplyAsync(() -> List.copyOf(connections), this)
                 .thenComposeAsync(
-                        all -> CompletableFuture.allOf(
+                        all -> WatchedFuture.allOf(
                                 all.stream().map(Connection::dismiss).toArray(CompletableFuture[]::new)),
                         this);
     }

@@ -2,6 +2,7 @@ package quire.kafka.net;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import quire.model.WatchedFuture;
 
 /** What a client has sent on one connection and hasn't been answered, including requests that are still unread. */
 public final class RequestBacklog {
@@ -28,7 +29,7 @@ public final class RequestBacklog {
     }
 
     private final class Wait {
-        final CompletableFuture<Void> done = new CompletableFuture<>();
+        final CompletableFuture<Void> done = new WatchedFuture<>();
         private final BooleanSupplier isGivenUp;
         private final LongPollTimers.Alarm alarm = new LongPollTimers.Alarm(this::look);
         private int looksWithAllStarted;

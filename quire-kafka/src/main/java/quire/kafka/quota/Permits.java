@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import quire.model.WatchedFuture;
 
 /** A fair semaphore whose waiters hold no thread. Any thread may call it. */
 public final class Permits {
@@ -21,9 +22,9 @@ public final class Permits {
     public synchronized CompletableFuture<Void> acquire(int count) {
         if (waiting.isEmpty() && free >= count) {
             free -= count;
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
-        var waiter = new Waiter(count, new CompletableFuture<>());
+        var waiter = new Waiter(count, new WatchedFuture<>());
         waiting.add(waiter);
         return waiter.turn;
     }

@@ -12,6 +12,7 @@ import quire.broker.LedJournal;
 import quire.broker.ServingState;
 import quire.model.Outcome;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Address;
 import quire.model.metadata.AdminCommand;
@@ -35,8 +36,8 @@ final class StandInBroker implements Broker {
     private final Topic topic = new Topic("warm.up", 1, 1, 0, new int[PARTITIONS], Map.of());
     private final StandInJournal journal = new StandInJournal();
     private final ClusterState cluster = new ClusterState();
-    private final ReadBarrier barrier = new ReadBarrier(
-            SELF.node(), cluster, Runnable::run, () -> CompletableFuture.completedFuture(true), () -> true);
+    private final ReadBarrier barrier =
+            new ReadBarrier(SELF.node(), cluster, Runnable::run, () -> WatchedFuture.completedFuture(true), () -> true);
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
     StandInBroker() {
@@ -128,14 +129,13 @@ final class StandInBroker implements Broker {
 
     @Override
     public CompletableFuture<OptionalLong> newProducerId() {
-        return CompletableFuture.completedFuture(OptionalLong.empty());
+        return WatchedFuture.completedFuture(OptionalLong.empty());
     }
 
     @Override
     public CompletableFuture<List<AdminResult>> administer(
             List<AdminCommand> commands, long timeoutMillis, RequestCancellation presence) {
         AdminResult refusal = AdminResult.refused(AdminResult.Code.INVALID, "this port is only for warming up");
-        return CompletableFuture.completedFuture(
-                commands.stream().map(_ -> refusal).toList());
+        return WatchedFuture.completedFuture(commands.stream().map(_ -> refusal).toList());
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
@@ -99,12 +100,12 @@ final class StandInJournal implements LedJournal {
 
     @Override
     public CompletableFuture<Boolean> confirm() {
-        return CompletableFuture.completedFuture(true);
+        return WatchedFuture.completedFuture(true);
     }
 
     @Override
     public CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes) {
-        return CompletableFuture.completedFuture(List.of());
+        return WatchedFuture.completedFuture(List.of());
     }
 
     @Override
@@ -114,16 +115,16 @@ final class StandInJournal implements LedJournal {
 
     @Override
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
-        return CompletableFuture.completedFuture(Optional.empty());
+        return WatchedFuture.completedFuture(Optional.empty());
     }
 
     @Override
     public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, Route route, int epoch) {
-        return CompletableFuture.completedFuture(new EpochEnd(epoch, nextOffset(route.pieceId())));
+        return WatchedFuture.completedFuture(new EpochEnd(epoch, nextOffset(route.pieceId())));
     }
 
     @Override
     public CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset) {
-        return CompletableFuture.completedFuture(Outcome.UNAVAILABLE);
+        return WatchedFuture.completedFuture(Outcome.UNAVAILABLE);
     }
 }

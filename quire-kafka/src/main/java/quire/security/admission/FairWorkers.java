@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 
 /**
  * The threads that do one port's handshakes and password checks. Reputations take turns, and within each, origins do.
@@ -40,7 +41,7 @@ final class FairWorkers implements AutoCloseable {
     /** Completing the result takes the work out of the queue, which is thus no longer than there are connections. */
     <T> CompletableFuture<T> submit(Origin origin, boolean underWay, Supplier<T> work) {
         var line = new Line(origin.reputation(), underWay);
-        var result = new CompletableFuture<T>();
+        var result = new WatchedFuture<T>();
         Runnable task = () -> result.completeAsync(work, Runnable::run);
         add(line, origin, task);
         result.whenComplete((_, _) -> remove(line, origin, task));

@@ -17,6 +17,7 @@ import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
 import quire.feature.tiering.backup.RestorePlan;
 import quire.feature.tiering.bucket.Failures;
 import quire.http.report.RestoreReport;
+import quire.model.StepFailedException;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Topic;
@@ -85,7 +86,7 @@ final class RestoreRun implements Runnable {
         Instant deadline = Instant.now().plus(AUDIT_LIMIT);
         while (broker.cluster().audit().isUnderWay()) {
             if (Instant.now().isAfter(deadline)) {
-                throw new IllegalStateException(
+                throw new StepFailedException(
                         "all is loaded, but the partitions that had moved aren't in order yet; see `quire status`");
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.http.report.NodeStatusReport;
+import quire.model.WatchedFuture;
 
 /** Lets callers share reports, since anybody may ask about health and each report takes some of the engine's time. */
 public final class HealthChecks {
@@ -22,7 +23,7 @@ public final class HealthChecks {
     public synchronized CompletableFuture<NodeStatusReport> report() {
         if (next == null) {
             long waitNanos = Math.max(0, lastNanos + LEAST_GAP_NANOS - System.nanoTime());
-            next = CompletableFuture.runAsync(
+            next = WatchedFuture.runAsync(
                             this::begin,
                             CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, Runnable::run))
                     .thenCompose(_ -> reports.get());

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 
 /** A slow question whose answer all callers share for a while. The longer it took, the longer it is shared. Any thread may call it. */
 public final class SharedAnswer<T> {
@@ -32,7 +33,7 @@ public final class SharedAnswer<T> {
 
     public synchronized CompletableFuture<Timed<T>> get() {
         if (latest == null || latest.isCompletedExceptionally() || (latest.isDone() && isStale(latest.join()))) {
-            latest = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
+            latest = WatchedFuture.supplyAsync(this::ask, Thread::startVirtualThread);
         }
         return latest.copy();
     }

@@ -12,6 +12,7 @@ import quire.broker.BrokerStatus;
 import quire.broker.ServingState;
 import quire.http.ApiException;
 import quire.http.NodeView;
+import quire.model.WatchedFuture;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.storage.StoreStats;
@@ -58,7 +59,7 @@ public record NodeStatusReport(
 
     /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
     public static NodeStatusReport take(NodeView node, boolean triesLinks) {
-        CompletableFuture<Boolean> flushes = triesLinks ? node.tryDisk() : CompletableFuture.completedFuture(true);
+        CompletableFuture<Boolean> flushes = triesLinks ? node.tryDisk() : WatchedFuture.completedFuture(true);
         Set<Integer> reaches = triesLinks ? node.reachedNodes() : Set.of();
         boolean diskHangs = !flushes.join();
         BrokerStatus engine = statusOf(node).join();

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 
 /** Tries the disk when an operator asks. Nothing else shows the state of one that is idle. */
 public final class DiskProbe {
@@ -26,7 +27,7 @@ public final class DiskProbe {
 
     private final BooleanSupplier flush;
     private final Duration patience;
-    private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(false);
+    private CompletableFuture<Boolean> latest = WatchedFuture.completedFuture(false);
 
     DiskProbe(BooleanSupplier flush, Duration patience) {
         this.flush = flush;
@@ -40,7 +41,7 @@ public final class DiskProbe {
     /** Those who ask during a trial share it, so a disk that hangs holds only one thread. */
     public synchronized CompletableFuture<Boolean> passes() {
         if (latest.isDone()) {
-            latest = CompletableFuture.supplyAsync(
+            latest = WatchedFuture.supplyAsync(
                     flush::getAsBoolean, Thread.ofPlatform().daemon().name("disk-trial")::start);
         }
         return latest.copy().completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS);

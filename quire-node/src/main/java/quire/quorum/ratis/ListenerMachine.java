@@ -24,6 +24,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.quorum.FailureListener;
 import quire.quorum.NotLeadingException;
@@ -85,9 +86,9 @@ final class ListenerMachine extends BaseStateMachine {
     public CompletableFuture<Void> flush(long index) {
         try {
             logFolder.flushIfChanged();
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
+            return WatchedFuture.failedFuture(e);
         }
     }
 
@@ -156,7 +157,7 @@ final class ListenerMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         if (hasRosterEnded) {
             notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
-            return CompletableFuture.failedFuture(new NotLeadingException());
+            return WatchedFuture.failedFuture(new NotLeadingException());
         }
         byte[] stored = entry.getStateMachineLogEntry().getLogData().toByteArray();
         byte[] command = CommandHeader.contentOf(stored);
@@ -175,7 +176,7 @@ final class ListenerMachine extends BaseStateMachine {
         }
         bytesUntilSnapshot -= command.length;
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
-        return CompletableFuture.completedFuture(Message.EMPTY);
+        return WatchedFuture.completedFuture(Message.EMPTY);
     }
 
     private void endRoster(Roster next, LogEnd last) {

@@ -23,6 +23,7 @@ import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteWriter;
 import quire.quorum.NotLeadingException;
 import quire.quorum.gate.Roster;
@@ -75,11 +76,11 @@ public final class Proposer {
 
     /** The successors may be at work before this voter has noticed, while its own roster still follows it. */
     public CompletableFuture<Void> confirm() {
-        return hasNamedSuccessors ? CompletableFuture.failedFuture(new NotLeadingException()) : leadership.confirm();
+        return hasNamedSuccessors ? WatchedFuture.failedFuture(new NotLeadingException()) : leadership.confirm();
     }
 
     private CompletableFuture<Void> propose(byte[] command, boolean endsRoster) {
-        CompletableFuture<Void> done = new CompletableFuture<>();
+        CompletableFuture<Void> done = new WatchedFuture<>();
         unanswered.put(done, Timestamp.currentTime());
         done.whenComplete((nothing, failure) -> unanswered.remove(done));
         if (!enqueue(() -> submit(command, endsRoster, done))) {
@@ -181,7 +182,7 @@ public final class Proposer {
                             heir,
                             HANDOVER_MILLIS));
         } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
+            return WatchedFuture.failedFuture(e);
         }
     }
 }

@@ -17,6 +17,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.Timestamp;
+import quire.model.WatchedFuture;
 import quire.quorum.NotLeadingException;
 import quire.quorum.gate.ReplyStamps;
 
@@ -46,7 +47,7 @@ public final class QuorumLeadership {
     private final Map<Integer, Timestamp> lastFlushedByVoter = new ConcurrentHashMap<>();
     private final Queue<Confirmation> confirmations = new ConcurrentLinkedQueue<>();
     private final AtomicLong confirmationsAsked = new AtomicLong();
-    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<Void> ended = new WatchedFuture<>();
     // Written under Ratis's lock on the division, which is also held while it works out the commit index.
     private final Map<Integer, Long> confirmedByVoter = new HashMap<>();
     private volatile ReplyStamps.Round round;
@@ -122,7 +123,7 @@ public final class QuorumLeadership {
         Confirmation confirmation = new Confirmation(
                 confirmationsAsked.incrementAndGet(),
                 division.getRaftLog().getLastCommittedIndex(),
-                new CompletableFuture<>());
+                new WatchedFuture<>());
         confirmations.add(confirmation);
         feeds.forEach(VoterFeed::notifyLogAppender);
         completeConfirmations();

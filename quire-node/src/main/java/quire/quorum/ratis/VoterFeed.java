@@ -23,6 +23,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 import quire.quorum.FailureListener;
 import quire.quorum.WakeUpSignal;
 import quire.quorum.disk.ChecksummedFile;
@@ -175,7 +176,7 @@ final class VoterFeed extends LogAppenderBase {
     @Override
     public CompletableFuture<LifeCycle.State> stopAsync() {
         super.stopAsync();
-        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+        return WatchedFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 import quire.quorum.FailureListener;
 import quire.quorum.disk.ChecksummedFile;
 import quire.quorum.disk.LogEnd;
@@ -38,7 +39,7 @@ public final class InboundRpc {
     private final LocalLog log;
     private final VoteGateDriver keeper;
     private final FailureListener trouble;
-    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastAppend = WatchedFuture.completedFuture(null);
     private boolean closed;
 
     public InboundRpc(RaftServer.Division division, VoteGateDriver keeper, FailureListener trouble) {

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.WatchedFuture;
 import quire.quorum.QuorumConfig;
 import quire.security.Audit;
 import quire.security.Tls;
@@ -50,7 +51,7 @@ public final class QuorumPort implements AutoCloseable {
     private final EventLoopGroup loop = GuardedPort.newLoop("quorum-port");
     private final ExecutorService answering = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("quorum-answer").factory());
-    private final CompletableFuture<Handler> handler = new CompletableFuture<>();
+    private final CompletableFuture<Handler> handler = new WatchedFuture<>();
     private final GuardedPort port;
 
     /** Only once, since such a caller tries again many times a second. For the loop only. */

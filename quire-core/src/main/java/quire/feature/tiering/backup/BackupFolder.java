@@ -1,7 +1,7 @@
 package quire.feature.tiering.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.spi.Bucket;
@@ -70,7 +71,7 @@ public final class BackupFolder {
     /** Completes once it has been read back. */
     CompletableFuture<BackupName> write(BackupName name, Consumer<ByteWriter> contents) {
         String key = folder + name.text();
-        return CompletableFuture.supplyAsync(
+        return WatchedFuture.supplyAsync(
                         () -> BackupCipher.seal(
                                 key,
                                 new ByteWriter()

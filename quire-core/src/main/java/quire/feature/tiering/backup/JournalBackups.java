@@ -1,6 +1,6 @@
 package quire.feature.tiering.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +19,7 @@ import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
+import quire.model.WatchedFuture;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.SealedPiece;
 import quire.partition.Partition;
@@ -247,7 +248,7 @@ final class JournalBackups {
         int piecesPerStep = Math.ceilDiv(bucket.settings().blockBytes(), BLOCK_BYTES_PER_PIECE);
         if (isLeading(log) && !listing.step(piecesPerStep, journal.nowMillis())) {
             // By way of another thread, so that the engine gets to its sockets in between.
-            return CompletableFuture.runAsync(() -> {}, bucket.worker())
+            return WatchedFuture.runAsync(() -> {}, bucket.worker())
                     .thenComposeAsync(_ -> listOn(listing, log, next), node.engine());
         }
         listing.close();
@@ -273,7 +274,7 @@ final class JournalBackups {
         LongUnaryOperator completeMillis = lackedSinceMillis -> lackedSinceMillis == Long.MAX_VALUE
                 ? ledAtMillis
                 : Math.min(ledAtMillis, Math.max(stillCompleteMillis, readings.at(lackedSinceMillis)));
-        return CompletableFuture.supplyAsync(
+        return WatchedFuture.supplyAsync(
                         () -> new ManifestDraft(snapshot, bucket.settings(), completeMillis, before), bucket.worker())
                 .thenComposeAsync(draft -> write(name, version, draft), bucket.worker());
     }

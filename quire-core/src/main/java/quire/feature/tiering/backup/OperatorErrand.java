@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import quire.model.StepFailedException;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.RestoreStep;
 
@@ -25,7 +26,7 @@ public interface OperatorErrand {
 
     default void require(boolean condition, String otherwise) {
         if (!condition) {
-            throw new IllegalStateException(otherwise);
+            throw new StepFailedException(otherwise);
         }
     }
 

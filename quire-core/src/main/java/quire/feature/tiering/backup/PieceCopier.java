@@ -1,6 +1,6 @@
 package quire.feature.tiering.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.write.LocalBatches;
 import quire.model.PieceIds;
+import quire.model.WatchedFuture;
 import quire.model.entry.CommittedBatch;
 import quire.spi.ReplicaView;
 
@@ -61,7 +62,7 @@ final class PieceCopier {
         if (!hasMore()) {
             return completedFuture(null);
         }
-        return CompletableFuture.supplyAsync(this::fill, bucket.worker())
+        return WatchedFuture.supplyAsync(this::fill, bucket.worker())
                 .thenCompose(written -> written.extents().isEmpty()
                         ? completedFuture(null)
                         : written.store(bucket).thenRun(() -> made.add(new CopyObject(nowMillis, written.extents()))))

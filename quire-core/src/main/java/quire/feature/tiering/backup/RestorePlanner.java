@@ -1,6 +1,6 @@
 package quire.feature.tiering.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.object.ObjectName;
+import quire.model.StepFailedException;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
@@ -75,7 +76,7 @@ final class RestorePlanner {
         this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
         List<BackupName> listed = errand.await(catalogFolder.list());
         Found<SavedCatalog> chosen = errand.await(catalogFolder.readFirst(eligible(listed), SavedCatalog::read))
-                .orElseThrow(() -> new IllegalStateException("the prefix " + lackOf(listed)));
+                .orElseThrow(() -> new StepFailedException("the prefix " + lackOf(listed)));
         this.catalogs = from(chosen.name(), listed);
         this.catalog = chosen.contents();
         this.completeMillis = completeMillisOf(chosen);

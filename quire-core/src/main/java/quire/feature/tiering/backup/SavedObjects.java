@@ -1,7 +1,7 @@
 package quire.feature.tiering.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

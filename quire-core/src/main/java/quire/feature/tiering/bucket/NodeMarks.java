@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quire.model.WatchedFuture;
 import quire.spi.Bucket;
 import quire.spi.BucketSettings;
 
@@ -107,7 +108,7 @@ public record NodeMarks(Bucket bucket, long clusterId) {
     }
 
     CompletableFuture<Void> answerAllBut(long ownClusterId, Listing listing) {
-        return CompletableFuture.allOf(listing.probes().stream()
+        return WatchedFuture.allOf(listing.probes().stream()
                 .filter(probe -> !probe.isAnswered && !probe.heir.equals(PrefixOwner.nameOf(ownClusterId)))
                 .map(probe -> put(probe.name + ALIVE))
                 .toArray(CompletableFuture<?>[]::new));

@@ -1,6 +1,6 @@
 package quire.feature.tiering.bucket;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketException;
 
@@ -170,7 +171,7 @@ final class PrefixClaim {
                                 .formatted(PrefixOwner.keyOf(marks.clusterId())));
             });
         }
-        return (earlier.contains(own) ? CompletableFuture.<Void>completedFuture(null) : marks.put(own))
+        return (earlier.contains(own) ? WatchedFuture.<Void>completedFuture(null) : marks.put(own))
                 .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(
                         earlier.stream().filter(name -> !name.equals(own)).toList())))
                 .thenCompose(_ -> read(marks, roll))

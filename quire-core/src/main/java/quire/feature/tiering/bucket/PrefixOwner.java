@@ -1,8 +1,8 @@
 package quire.feature.tiering.bucket;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.List;

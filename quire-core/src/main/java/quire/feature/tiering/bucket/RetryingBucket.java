@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Restoration;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
@@ -136,7 +137,7 @@ final class RetryingBucket implements Bucket {
         private final String subject;
         private final long bytes;
         private final Supplier<CompletableFuture<T>> attempt;
-        private final CompletableFuture<T> result = new CompletableFuture<>();
+        private final CompletableFuture<T> result = new WatchedFuture<>();
         private int age;
         private int nextTryAge = NEVER;
         private int begun;

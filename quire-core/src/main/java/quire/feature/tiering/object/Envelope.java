@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.Coded;
 import quire.model.codec.NewerFormatException;
@@ -110,7 +111,7 @@ public final class Envelope {
 
     /** For an object of which only a listing tells. */
     public static CompletableFuture<Footer> readFooter(ByteRanges bucket, ObjectName name, long sizeBytes) {
-        return CompletableFuture.completedFuture(Math.clamp(sizeBytes - FOOTER_BYTES, -1, Integer.MAX_VALUE))
+        return WatchedFuture.completedFuture(Math.clamp(sizeBytes - FOOTER_BYTES, -1, Integer.MAX_VALUE))
                 .thenApply(position -> new Place(name, position, FOOTER_BYTES))
                 .thenCompose(footer -> footer.readFrame(bucket).thenApply(bytes -> {
                     var in = new ByteReader(bytes);

@@ -1,6 +1,6 @@
 package quire.feature.tiering.object;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package quire.feature.tiering.read;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import quire.model.WatchedFuture;
 
 /**
  * Lets all who want the same thing share one download, and keeps the results that were used last. What is in the bucket never
@@ -39,7 +40,7 @@ final class DownloadCache<K, V> {
         if (find(key) instanceof CompletableFuture<V> shared) {
             return shared;
         }
-        var result = new CompletableFuture<V>();
+        var result = new WatchedFuture<V>();
         underWay.put(key, result);
         var _ = download.get().whenComplete((value, failure) -> {
             // First, so that whoever hears of a failure can try afresh.

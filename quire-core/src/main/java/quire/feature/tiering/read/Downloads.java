@@ -12,6 +12,7 @@ import quire.feature.tiering.map.MapNode;
 import quire.feature.tiering.object.Place;
 import quire.model.FairQueue;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 
@@ -56,7 +57,7 @@ final class Downloads {
      * @param read makes one GET, and checks what comes
      */
     <T> CompletableFuture<T> run(String tenant, Object reader, int bytes, Function<Bucket, CompletableFuture<T>> read) {
-        var job = new Job<>(tenant, bytes, tick, () -> read.apply(bucket.bucket()), new CompletableFuture<>());
+        var job = new Job<>(tenant, bytes, tick, () -> read.apply(bucket.bucket()), new WatchedFuture<>());
         waiting.add(tenant, reader, job, Math.max(MIN_COST, bytes));
         startWaiting();
         return job.result();

@@ -1,6 +1,6 @@
 package quire.feature.tiering.read;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package quire.feature.tiering.read;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;

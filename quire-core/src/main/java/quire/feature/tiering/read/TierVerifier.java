@@ -1,7 +1,7 @@
 package quire.feature.tiering.read;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +16,7 @@ import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.Tiers;
+import quire.model.WatchedFuture;
 import quire.spi.PieceView;
 import quire.spi.ReplicaView;
 
@@ -74,7 +75,7 @@ public final class TierVerifier {
                 .sorted()
                 .iterator();
         return nextPiece(ids, cursor)
-                .thenCompose(next -> CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new))
+                .thenCompose(next -> WatchedFuture.allOf(checks.toArray(CompletableFuture[]::new))
                         .thenApply(_ ->
                                 new Stretch(checks.size(), bytes, List.copyOf(faults), next.orElse(Cursor.BACKUPS))));
     }
@@ -128,7 +129,7 @@ public final class TierVerifier {
     private void check(TieredPiece piece, Extent extent, long from) {
         bytes += extent.span().sizeBytes();
         checks.add(lookups.parts(piece, extent)
-                .thenCompose(parts -> CompletableFuture.allOf((isQuick ? List.of(parts.getLast()) : parts)
+                .thenCompose(parts -> WatchedFuture.allOf((isQuick ? List.of(parts.getLast()) : parts)
                         .stream()
                                 .map(part -> downloads.run(
                                         TENANT,

@@ -1,6 +1,6 @@
 package quire.feature.tiering.status;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +17,7 @@ import quire.feature.tiering.read.TierReader;
 import quire.feature.tiering.read.TierVerifier;
 import quire.feature.tiering.write.UploadService;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.spi.JournalContext;
@@ -70,7 +71,7 @@ public final class TierInspector implements NodeService {
     /** Empty on a node without a bucket. Any thread may call it. */
     public CompletableFuture<Optional<TierStatus>> status() {
         return bucket.isSet()
-                ? CompletableFuture.supplyAsync(() -> Optional.of(describe()), node.engine())
+                ? WatchedFuture.supplyAsync(() -> Optional.of(describe()), node.engine())
                 : completedFuture(Optional.empty());
     }
 

@@ -1,6 +1,6 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +19,7 @@ import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
@@ -76,7 +77,7 @@ final class EvictionRound {
                         dueByObject.values().stream()
                                 .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
                                 .toList(),
-                        some -> CompletableFuture.allOf(
+                        some -> WatchedFuture.allOf(
                                 some.stream().map(this::check).toArray(CompletableFuture<?>[]::new))))
                 .thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
     }
@@ -123,7 +124,7 @@ final class EvictionRound {
     private CompletableFuture<?> check(List<Extent> extents) {
         return new ReadBack(term.bucket).extents(extents).exceptionallyCompose(failure -> {
             if (!Failures.isLoss(failure) && !(Failures.cause(failure) instanceof BucketException)) {
-                return CompletableFuture.failedFuture(failure);
+                return WatchedFuture.failedFuture(failure);
             }
             (Failures.isLoss(failure) ? lost : refused)
                     .add(extents.getFirst().place().object());

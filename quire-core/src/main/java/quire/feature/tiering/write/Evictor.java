@@ -13,6 +13,7 @@ import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.Tiers;
 import quire.model.Headroom;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.metadata.Versions;
 
@@ -175,7 +176,7 @@ final class Evictor {
     }
 
     private CompletableFuture<Void> commit(List<Payload.Eviction> evictions) {
-        return CompletableFuture.allOf(evictions.stream()
+        return WatchedFuture.allOf(evictions.stream()
                 .gather(Gatherers.windowFixed(PIECES_PER_ENTRY))
                 .map(some -> term.commit(new Payload.Evictions(some)))
                 .toArray(CompletableFuture<?>[]::new));

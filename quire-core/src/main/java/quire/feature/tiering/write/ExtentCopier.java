@@ -1,6 +1,6 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +16,7 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
+import quire.model.WatchedFuture;
 import quire.model.entry.CommittedBatch;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
@@ -114,7 +115,7 @@ final class ExtentCopier {
                             }
                             return Failures.isLoss(failure) || missing.contains(object)
                                     ? completedFuture(readLocally(extent))
-                                    : CompletableFuture.failedFuture(failure);
+                                    : WatchedFuture.failedFuture(failure);
                         },
                         term.bucket.worker());
     }

@@ -1,9 +1,10 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import quire.model.WatchedFuture;
 
 /** Runs one sort of work for a journal, once at a time, in the node's slots for it. After each failure it rests for longer. */
 final class Job {
@@ -36,7 +37,7 @@ final class Job {
     void start(Supplier<CompletableFuture<Void>> work) {
         isRunning = true;
         // A journal that can't commit gives its slot back, or it would hold up the node's others.
-        var _ = slots.run(() -> CompletableFuture.anyOf(run(work), term.nextStall()));
+        var _ = slots.run(() -> WatchedFuture.anyOf(run(work), term.nextStall()));
     }
 
     private CompletableFuture<Void> run(Supplier<CompletableFuture<Void>> work) {

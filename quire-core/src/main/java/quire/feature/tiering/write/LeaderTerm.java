@@ -1,6 +1,6 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.model.metadata.Restoration;
@@ -49,7 +50,7 @@ final class LeaderTerm {
     private final List<CompletableFuture<Void>> pauses = new ArrayList<>();
     private final SortedSet<Long> openSequences = new TreeSet<>();
     private volatile boolean isOver;
-    private CompletableFuture<Void> nextStall = new CompletableFuture<>();
+    private CompletableFuture<Void> nextStall = new WatchedFuture<>();
     private boolean isReplacingMap;
     private int ticks;
 
@@ -129,7 +130,7 @@ final class LeaderTerm {
 
     /** Takes the step on the bucket's worker for as long as it gives true. Others get a turn in between. Any thread may call it. */
     CompletableFuture<Void> repeat(Supplier<CompletableFuture<Boolean>> step) {
-        var done = new CompletableFuture<Void>();
+        var done = new WatchedFuture<Void>();
         repeat(step, done);
         return done;
     }
@@ -165,7 +166,7 @@ final class LeaderTerm {
      */
     CompletableFuture<Void> commit(Payload payload) {
         requireLeading();
-        var applied = new CompletableFuture<Void>();
+        var applied = new WatchedFuture<Void>();
         unsent.add(new Unsent(payload, applied));
         send();
         return applied;
@@ -174,7 +175,7 @@ final class LeaderTerm {
     /** For up to a second. */
     CompletableFuture<Void> pause() {
         requireLeading();
-        pauses.add(new CompletableFuture<>());
+        pauses.add(new WatchedFuture<>());
         return pauses.getLast();
     }
 
@@ -202,7 +203,7 @@ final class LeaderTerm {
         send();
         if (!log.isOpen() && !(sent.isEmpty() && unsent.isEmpty())) {
             nextStall.complete(null);
-            nextStall = new CompletableFuture<>();
+            nextStall = new WatchedFuture<>();
         }
         if (++ticks % Ticks.PER_SECOND == 0) {
             endPauses();

@@ -1,6 +1,6 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +19,7 @@ import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.TierEntry;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 import quire.partition.Partition;
 import quire.spi.PieceView;
@@ -53,7 +54,7 @@ final class MapRebuild {
                         .forEach(_ -> {})
                         .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
                                 ? rebuild()
-                                : CompletableFuture.failedFuture(failure));
+                                : WatchedFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Void> rebuild() {
@@ -84,7 +85,7 @@ final class MapRebuild {
         return term.bucket
                 .checked(() -> new ObjectReader(term.bucket.bucket()).directory(object.name(), object.sizeBytes()))
                 .exceptionallyCompose(failure ->
-                        Failures.isLoss(failure) ? completedFuture(List.of()) : CompletableFuture.failedFuture(failure))
+                        Failures.isLoss(failure) ? completedFuture(List.of()) : WatchedFuture.failedFuture(failure))
                 .thenAccept(extents ->
                         extents.forEach(extent -> found.computeIfAbsent(extent.piece(), _ -> new ArrayList<>())
                                 .add(extent)));

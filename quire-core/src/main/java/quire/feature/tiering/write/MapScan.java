@@ -1,6 +1,6 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +17,7 @@ import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.Retirements;
 import quire.feature.tiering.state.Run;
+import quire.model.WatchedFuture;
 
 /** Goes through runs of a map and its recent uploads together, in the order of the pieces and offsets. It holds one page of each run. */
 final class MapScan {
@@ -36,7 +37,7 @@ final class MapScan {
             long after = Math.max(last.span().endOffset(), unwantedUpTo.applyAsLong(last.piece()));
             return new SequentialReader(term.bucket, of.tree().root().end(), PAGE_BYTES)
                     .checked(bytes -> of.tree().scan(bytes, last.piece(), after, PAGE_ROWS))
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                    .exceptionallyCompose(failure -> WatchedFuture.failedFuture(
                             Failures.isLoss(failure)
                                             && term.tiers().map().runs().contains(of)
                                     ? new MapDamagedException(Failures.describe(failure))
@@ -82,7 +83,7 @@ final class MapScan {
 
     /** The visitor gets a few thousand at a time, on the bucket's worker, and gives whether it wants more. */
     CompletableFuture<Void> whileWanted(Function<List<Extent>, CompletableFuture<Boolean>> visitor) {
-        return CompletableFuture.runAsync(this::addRecent, term.bucket.worker())
+        return WatchedFuture.runAsync(this::addRecent, term.bucket.worker())
                 .thenCompose(_ -> term.repeat(() -> step(visitor)));
     }
 

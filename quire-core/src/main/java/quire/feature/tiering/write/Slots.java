@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import quire.model.WatchedFuture;
 
 /** Bounds how many tasks of one sort a node runs at once, and so the memory that they hold. Journals get their turns in order. */
 public final class Slots {
@@ -18,7 +19,7 @@ public final class Slots {
 
     /** The task begins, and the result completes, on the engine thread. */
     public <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> task) {
-        var turn = new CompletableFuture<Void>();
+        var turn = new WatchedFuture<Void>();
         if (free > 0) {
             free--;
             turn.complete(null);

@@ -1,6 +1,6 @@
 package quire.feature.tiering.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

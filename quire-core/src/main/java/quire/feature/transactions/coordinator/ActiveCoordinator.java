@@ -22,6 +22,7 @@ import quire.feature.transactions.state.TransactionTable;
 import quire.feature.transactions.state.TransactionTable.IdOwner;
 import quire.model.Outcome;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.ControlLog;
@@ -131,7 +132,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
                 return node.barrier().sync().thenCompose(this::goOn);
             }
             return ruling == Ruling.GRANTED
-                    ? CompletableFuture.completedFuture(granted(Objects.requireNonNull(row)))
+                    ? WatchedFuture.completedFuture(granted(Objects.requireNonNull(row)))
                     : refuse(ruling);
         }
 
@@ -147,7 +148,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     }
 
     static CompletableFuture<Answer> refuse(Ruling why) {
-        return CompletableFuture.completedFuture(Answer.refused(why));
+        return WatchedFuture.completedFuture(Answer.refused(why));
     }
 
     private Answer granted(TransactionRow row) {
@@ -155,7 +156,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     }
 
     private CompletableFuture<Boolean> await(Ending ending) {
-        var wait = new Wait(tick + WAIT_TICKS, new CompletableFuture<>());
+        var wait = new Wait(tick + WAIT_TICKS, new WatchedFuture<>());
         waits.add(wait);
         sender.whenConfirmed(ending, wait.result());
         return wait.result();
@@ -167,7 +168,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
                 TransactionRules.recall(table().row(producer.transactionalId()), producer.producerId(), serial));
         var abort = new Decision(producer.producerId(), producer.epoch(), serial, false);
         return recalled.get()
-                .map(CompletableFuture::completedFuture)
+                .map(WatchedFuture::completedFuture)
                 .orElseGet(() ->
                         log.confirm().thenApply(leads -> leads ? recalled.get().orElse(abort) : Decision.NONE));
     }

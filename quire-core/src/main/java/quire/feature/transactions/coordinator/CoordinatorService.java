@@ -26,6 +26,7 @@ import quire.feature.transactions.protocol.TransactionMessage.Enlisted;
 import quire.feature.transactions.protocol.TransactionMessage.TransactionEnded;
 import quire.model.Message;
 import quire.model.PeerReply;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
@@ -136,8 +137,8 @@ public final class CoordinatorService implements TransactionDesk {
         return node.barrier()
                 .sync()
                 .thenCompose(isCurrent -> isCurrent
-                        ? listings.computeIfAbsent(Optional.ofNullable(tenant), _ -> new CompletableFuture<>())
-                        : CompletableFuture.completedFuture(Optional.empty()));
+                        ? listings.computeIfAbsent(Optional.ofNullable(tenant), _ -> new WatchedFuture<>())
+                        : WatchedFuture.completedFuture(Optional.empty()));
     }
 
     @Override
@@ -155,10 +156,10 @@ public final class CoordinatorService implements TransactionDesk {
                 parts.add(coordinator.list(tenant));
             } else if (!journal.hasLeader()
                     || journal.leader() == node.config().self().node()) {
-                return CompletableFuture.completedFuture(Optional.empty());
+                return WatchedFuture.completedFuture(Optional.empty());
             }
         }
-        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(parts.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> parts.stream().allMatch(part -> part.join().isPresent())
                         ? Optional.of(parts.stream()
                                 .flatMap(part -> part.join().orElseThrow().stream())
@@ -201,10 +202,10 @@ public final class CoordinatorService implements TransactionDesk {
                                         id -> request.apply(shard.journal(), id),
                                         replyType,
                                         PATIENCE)
-                        : CompletableFuture.completedFuture(Optional.empty()));
+                        : WatchedFuture.completedFuture(Optional.empty()));
     }
 
     private <T> CompletableFuture<T> onEngine(Supplier<CompletableFuture<T>> task) {
-        return CompletableFuture.supplyAsync(task, node.engine()).thenCompose(result -> result);
+        return WatchedFuture.supplyAsync(task, node.engine()).thenCompose(result -> result);
     }
 }

@@ -15,6 +15,7 @@ import quire.feature.transactions.protocol.TransactionMessage.Enlisted;
 import quire.feature.transactions.state.CoordinatorEntry;
 import quire.feature.transactions.state.TransactionRow;
 import quire.model.JournalMessage;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
@@ -120,6 +121,6 @@ final class JournalCoordinator implements JournalPart {
     private CompletableFuture<Decision> decide(AskDecision question) {
         return active() instanceof ActiveCoordinator coordinator
                 ? coordinator.decisionOf(question.producer(), question.serial())
-                : CompletableFuture.completedFuture(Decision.NONE);
+                : WatchedFuture.completedFuture(Decision.NONE);
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Abort;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
@@ -57,13 +58,13 @@ final class AbortSearches {
         AbortIndex index =
                 PartitionTransactions.of(state).row(range.partitionId()).aborts();
         if (!isIntact(state, range)) {
-            return CompletableFuture.failedFuture(new IOException("the batches have gone since they were read"));
+            return WatchedFuture.failedFuture(new IOException("the batches have gone since they were read"));
         }
         if (!index.unlisted().overlaps(range.from(), range.to())) {
             List<Abort> listed = index.listedIn(range.from(), range.to());
-            return CompletableFuture.completedFuture(listed.isEmpty() ? Aborts.NONE : new Aborts(listed));
+            return WatchedFuture.completedFuture(listed.isEmpty() ? Aborts.NONE : new Aborts(listed));
         }
-        var search = new Search(state, range, reader, index, new CompletableFuture<>());
+        var search = new Search(state, range, reader, index, new WatchedFuture<>());
         engine.execute(() -> start(search, patience));
         return search.result;
     }

@@ -9,6 +9,7 @@ import quire.feature.transactions.protocol.Decision;
 import quire.feature.transactions.protocol.TransactionMessage;
 import quire.model.JournalMessage;
 import quire.model.OffsetRange;
+import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Member;
@@ -87,11 +88,11 @@ public final class JournalTransactions implements JournalPart {
         long logEnd = journal.replica().end();
         List<Route> ended = carryOut(decision, partitionIds);
         if (leader == null || ended.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return WatchedFuture.completedFuture(List.of());
         }
         // A new entry's commit shows that this node still leads, so that no successor can have begun the transaction.
         CompletableFuture<Boolean> isCertain = journal.replica().end() > logEnd
-                ? CompletableFuture.completedFuture(true)
+                ? WatchedFuture.completedFuture(true)
                 : leader.log().confirm();
         for (Route route : ended) {
             isCertain = isCertain.thenCombine(

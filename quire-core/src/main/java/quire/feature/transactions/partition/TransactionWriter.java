@@ -14,6 +14,7 @@ import quire.feature.moves.JournalMoves;
 import quire.feature.producers.Sequencer;
 import quire.feature.transactions.protocol.Decision;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.entry.Marker;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
@@ -199,7 +200,7 @@ final class TransactionWriter {
     CompletableFuture<Boolean> whenCommitted(long pieceId, long producerId) {
         return latest.get(new Key(pieceId, producerId)) instanceof Appended appended
                 ? appended.outcome().thenApply(outcome -> outcome == Outcome.OK)
-                : CompletableFuture.completedFuture(true);
+                : WatchedFuture.completedFuture(true);
     }
 
     /** Lets go of what the committed state now knows. */

@@ -34,6 +34,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.Topic;
@@ -118,7 +119,7 @@ public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
         }
         return (names(request, ConfigResource.Type.TOPIC) || names(request, ConfigResource.Type.GROUP)
                         ? directory.syncPatiently()
-                        : CompletableFuture.completedFuture(false))
+                        : WatchedFuture.completedFuture(false))
                 .thenApplyAsync(
                         synced -> new ConfigReport(
                                         new SyncedTopics(directory.seenBy(context.caller()), synced), config, request)

@@ -16,6 +16,7 @@ import quire.kafka.RequestContext;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.StaleMetadataException;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.TenantCommand;
@@ -89,12 +90,12 @@ final class ControllerCommands {
 
     CompletableFuture<Void> run(Broker broker, int timeoutMillis, RequestContext context) {
         if (pending.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         List<AdminCommand> commands = pending.stream().map(Pending::command).toList();
         if (validateOnly) {
             answer(new DryRun(broker.cluster()).judge(commands));
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
         RequestCancellation client =
@@ -121,7 +122,7 @@ final class ControllerCommands {
             Function<List<AdminCommand>, CompletableFuture<List<AdminResult>>> send) {
         int made = results.indexOf(AdminResult.OVERTAKEN);
         return made < 0
-                ? CompletableFuture.completedFuture(results)
+                ? WatchedFuture.completedFuture(results)
                 : send.apply(commands.subList(made, commands.size()))
                         .thenApply(rest -> Stream.concat(results.stream().limit(made), rest.stream())
                                 .toList());

@@ -37,6 +37,7 @@ import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 
 /** DeleteRecords and DescribeLogDirs: what partitions hold. */
 public record LogAdmin(PartitionLocator directory) {
@@ -104,7 +105,7 @@ public record LogAdmin(PartitionLocator directory) {
                         .thenAccept(error -> report(location, error, result)));
             }
         }
-        return CompletableFuture.allOf(trims.toArray(CompletableFuture[]::new)).thenApply(_ -> response);
+        return WatchedFuture.allOf(trims.toArray(CompletableFuture[]::new)).thenApply(_ -> response);
     }
 
     private void report(Location location, Errors error, DeleteRecordsPartitionResult result) {
@@ -121,20 +122,20 @@ public record LogAdmin(PartitionLocator directory) {
 
     private static CompletableFuture<Errors> trim(RequestContext context, Location location, long wanted) {
         if (!(location instanceof Location.Here here)) {
-            return CompletableFuture.completedFuture(location.error());
+            return WatchedFuture.completedFuture(location.error());
         }
         if (InternalTopics.contains(here.topic().name())) {
-            return CompletableFuture.completedFuture(Errors.INVALID_TOPIC_EXCEPTION);
+            return WatchedFuture.completedFuture(Errors.INVALID_TOPIC_EXCEPTION);
         }
         if (here.topic().cleanup().compacts() && !here.topic().cleanup().deletes()) {
-            return CompletableFuture.completedFuture(Errors.POLICY_VIOLATION);
+            return WatchedFuture.completedFuture(Errors.POLICY_VIOLATION);
         }
         long offset = wanted == DeleteRecordsRequest.HIGH_WATERMARK ? here.nextOffset() : wanted;
         if (offset < 0 || offset > here.nextOffset()) {
-            return CompletableFuture.completedFuture(Errors.OFFSET_OUT_OF_RANGE);
+            return WatchedFuture.completedFuture(Errors.OFFSET_OUT_OF_RANGE);
         }
         if (offset <= here.startOffset()) {
-            return CompletableFuture.completedFuture(Errors.NONE);
+            return WatchedFuture.completedFuture(Errors.NONE);
         }
         // Only now that the offset is fixed, so that it covers nothing that was written after the client gave up.
         context.requireClient();
@@ -170,7 +171,7 @@ public record LogAdmin(PartitionLocator directory) {
             sizes.values()
                     .forEach(topic ->
                             topic.partitions().sort(Comparator.comparingInt(DescribeLogDirsPartition::partitionIndex)));
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         if (waitsLeft == 0) {
             throw new StaleMetadataException("a partition that this node is to lead has no size yet");

@@ -3,7 +3,6 @@ package quire.kafka.api.admin;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
@@ -27,6 +26,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
@@ -63,8 +63,7 @@ public record QuotaAdmin(PartitionLocator directory) {
                         Cost.of(SelfService.MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST),
                         Audited.IF_REFUSED,
                         OnDisconnect.SKIP,
-                        (context, request) ->
-                                CompletableFuture.completedFuture(refusalOf(request, context.version()))));
+                        (context, request) -> WatchedFuture.completedFuture(refusalOf(request, context.version()))));
     }
 
     /** Kafka's own error reply drops the words. */

@@ -40,6 +40,7 @@ import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
@@ -102,7 +103,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
                 .<AdminCommand>map(name -> creation(name, config.newTopics().partitions(), Map.of(), caller))
                 .toList();
         if (commands.isEmpty() || caller.isRevoked()) {
-            return CompletableFuture.completedFuture(true);
+            return WatchedFuture.completedFuture(true);
         }
         return directory
                 .broker()

@@ -12,6 +12,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.LongPollTimers;
 import quire.kafka.net.Loop;
+import quire.model.WatchedFuture;
 import quire.spi.LeadershipWait;
 
 /**
@@ -297,7 +298,7 @@ final class DelayedFetch implements Runnable {
         draft.requireLeaderships(wait);
         CompletableFuture<Void> settled = wait.await();
         if (readsCommitted && draft.findAborts() instanceof CompletableFuture<?> search) {
-            settled = CompletableFuture.allOf(settled, search);
+            settled = WatchedFuture.allOf(settled, search);
         }
         if (settled.isDone()) {
             answer();

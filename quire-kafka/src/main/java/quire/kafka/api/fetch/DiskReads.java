@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.api.fetch.FetchRecordCollector.DiskRead;
 import quire.kafka.cluster.Location;
+import quire.model.WatchedFuture;
 import quire.model.entry.CommittedBatch;
 
 /**
@@ -51,7 +52,7 @@ final class DiskReads {
                 return new DiskRead(each.portion(), tryKeep(batches, isFirst) ? batches : List.of());
             }));
         }
-        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(results.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }
 

@@ -1,6 +1,6 @@
 package quire.kafka.api.fetch;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
+import quire.model.WatchedFuture;
 
 /**
  * A client may say in which epoch the last message that it fetched was written (KIP-595). If that message has been lost,
@@ -52,7 +53,7 @@ final class DivergenceChecks {
         while (results.size() < AT_ONCE && waiting.poll() instanceof Check check) {
             results.add(run(check.portion(), check.here()));
         }
-        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(results.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }
 

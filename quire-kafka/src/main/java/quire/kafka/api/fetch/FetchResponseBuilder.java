@@ -13,6 +13,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.spi.LeadershipWait;
@@ -310,7 +311,7 @@ final class FetchResponseBuilder {
             if (portion.transactions != null && portion.source instanceof Location.Here here) {
                 var search = portion.transactions.findAborts(here, portion.readOffset);
                 if (!search.isDone()) {
-                    all = all == null ? search : CompletableFuture.allOf(all, search);
+                    all = all == null ? search : WatchedFuture.allOf(all, search);
                 }
             }
         }

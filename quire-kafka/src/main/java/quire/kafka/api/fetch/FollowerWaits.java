@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import quire.broker.ReadableJournal;
+import quire.model.WatchedFuture;
 
 /** The cursors of one fetch that can't be looked at until this node, which only follows their journals, is known to be current. */
 final class FollowerWaits {
@@ -20,7 +21,7 @@ final class FollowerWaits {
     }
 
     CompletableFuture<FollowerWaits> whenAnswered() {
-        return CompletableFuture.allOf(questions.values().toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(questions.values().toArray(CompletableFuture[]::new))
                 .thenApply(_ -> this);
     }
 

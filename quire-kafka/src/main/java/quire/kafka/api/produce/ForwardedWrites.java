@@ -1,6 +1,6 @@
 package quire.kafka.api.produce;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +11,7 @@ import quire.broker.Broker;
 import quire.broker.RetryContext;
 import quire.kafka.api.produce.WriteForwarder.Write;
 import quire.model.RetryStyle;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.Topic;
@@ -42,7 +43,7 @@ final class ForwardedWrites {
         List<CompletableFuture<Boolean>> delivered = question.list(Write::read).stream()
                 .map(write -> deliver(from, write))
                 .toList();
-        return CompletableFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new))
+        return WatchedFuture.allOf(delivered.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> {
                     var out = new ByteWriter();
                     delivered.forEach(one -> out.bool(one.join()));
@@ -55,7 +56,7 @@ final class ForwardedWrites {
             return completedFuture(false);
         }
         note(new Source(from, write.topic()));
-        var delivered = new CompletableFuture<Boolean>();
+        var delivered = new WatchedFuture<Boolean>();
         broker.produce(
                 topic,
                 write.partition(),

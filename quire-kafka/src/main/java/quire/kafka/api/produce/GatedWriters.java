@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quire.kafka.cluster.OldLeaders;
 import quire.kafka.net.RequestBacklog;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 
 /** The connections here whose clients would meet a {@link quire.kafka.compat.RetryGate} at a new leader. It answers {@link OldLeaders}. */
@@ -29,12 +30,12 @@ final class GatedWriters {
     }
 
     CompletableFuture<byte[]> answer(ByteReader question) {
-        var answer = new CompletableFuture<byte[]>().orTimeout(OldLeaders.DEMOTED_MILLIS, TimeUnit.MILLISECONDS);
+        var answer = new WatchedFuture<byte[]>().orTimeout(OldLeaders.DEMOTED_MILLIS, TimeUnit.MILLISECONDS);
         // There may be too many to visit on the engine's thread.
-        var _ = CompletableFuture.supplyAsync(() -> of(question.int64()).stream()
+        var _ = WatchedFuture.supplyAsync(() -> of(question.int64()).stream()
                         .map(writer -> writer.whenAnswered(answer::isDone))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenCompose(CompletableFuture::allOf)
+                .thenCompose(WatchedFuture::allOf)
                 .thenRun(() -> answer.complete(new byte[0]));
         return answer;
     }

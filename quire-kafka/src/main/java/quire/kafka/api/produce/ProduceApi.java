@@ -1,7 +1,6 @@
 package quire.kafka.api.produce;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -16,6 +15,7 @@ import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
+import quire.model.WatchedFuture;
 
 /** One connection's Produce requests. */
 public final class ProduceApi implements Endpoint {
@@ -75,7 +75,7 @@ public final class ProduceApi implements Endpoint {
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */
     private void prepareBesideLoop(InFlightRequest exchange, ByteBuffer body) {
         exchange.holdOthersBack();
-        CompletableFuture.supplyAsync(() -> prepare(exchange, body), exchange::inspect)
+        WatchedFuture.supplyAsync(() -> prepare(exchange, body), exchange::inspect)
                 .whenCompleteAsync(
                         (call, failure) -> {
                             exchange.letOthersStart();

@@ -27,6 +27,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.InFlightRequest;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.JournalRow;
@@ -238,7 +239,7 @@ final class ProduceCall {
                 : List.of();
         if (!forwarders.isEmpty()) {
             holdOthersBack();
-            var _ = CompletableFuture.completedFuture(forwarders)
+            var _ = WatchedFuture.completedFuture(forwarders)
                     .thenComposeAsync(nodes -> directory.whenNodesHaveAnswered(nodes, topic), AFTER_NAGLES_DELAY)
                     .thenRunAsync(() -> appendAll(synced), exchange.loop());
         }
@@ -354,7 +355,7 @@ final class ProduceCall {
                     directory.locate(write.partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here
                                     && here.topic().number() == topic.number()
                             ? here.journal().readForWrite(topic, here.route(), offset, 1)
-                            : CompletableFuture.completedFuture(List.of());
+                            : WatchedFuture.completedFuture(List.of());
             read.orTimeout(ORIGINAL_WAIT_MILLIS, TimeUnit.MILLISECONDS).whenComplete((batches, _) -> {
                 // A read skips a gap in the offsets, so what it finds may be a later batch.
                 if (batches != null

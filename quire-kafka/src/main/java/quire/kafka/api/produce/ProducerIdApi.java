@@ -19,6 +19,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 
 /** InitProducerId. Like Kafka, it gives a producer without transactions a new id each time that it asks. */
 public final class ProducerIdApi {
@@ -50,7 +51,7 @@ public final class ProducerIdApi {
             Broker broker, Caller caller, boolean isCurrent) {
         return mayProduce(caller)
                 ? newId(broker, caller).thenApply(ProducerIdApi::grant)
-                : CompletableFuture.completedFuture(
+                : WatchedFuture.completedFuture(
                         refusal(isCurrent ? Errors.CLUSTER_AUTHORIZATION_FAILED : Errors.COORDINATOR_LOAD_IN_PROGRESS));
     }
 

@@ -15,6 +15,7 @@ import quire.broker.Broker;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
 import quire.model.Outcome;
+import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
@@ -130,7 +131,7 @@ final class WriteForwarder {
         Map<Integer, List<Pending>> byLeader = round.stream()
                 .collect(Collectors.groupingBy(one -> targetFor(broker, one.write.topic(), one.write.partition())));
         byLeader.remove(JournalRow.NOBODY);
-        var _ = CompletableFuture.allOf(byLeader.entrySet().stream()
+        var _ = WatchedFuture.allOf(byLeader.entrySet().stream()
                         .map(some -> ask(some.getKey(), some.getValue()))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenCompleteAsync((_, _) -> onAnswers(), loop);

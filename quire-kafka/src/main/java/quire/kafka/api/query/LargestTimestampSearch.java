@@ -1,6 +1,6 @@
 package quire.kafka.api.query;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.requests.ListOffsetsResponse;

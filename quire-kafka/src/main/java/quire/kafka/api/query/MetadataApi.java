@@ -24,6 +24,7 @@ import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
 
@@ -113,7 +114,7 @@ public final class MetadataApi implements Endpoint {
                                         missingNames(wanted),
                                         directory.caller(),
                                         exchange.context().presence())
-                                : CompletableFuture.completedFuture(synced),
+                                : WatchedFuture.completedFuture(synced),
                         exchange.context().executor())
                 .thenComposeAsync(
                         certain -> reply(exchange, request, wanted, certain),
@@ -150,7 +151,7 @@ public final class MetadataApi implements Endpoint {
                 reply.addMissing(wanted.get(i), errorFor(wanted.get(i), request, certain), exchange.version());
             }
         }
-        return CompletableFuture.completedFuture(reply.response());
+        return WatchedFuture.completedFuture(reply.response());
     }
 
     private Errors errorFor(MetadataRequestTopic missing, MetadataRequestData request, boolean certain) {

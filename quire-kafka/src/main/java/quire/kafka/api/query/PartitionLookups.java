@@ -15,6 +15,7 @@ import quire.kafka.RequestContext;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.quota.Permits;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
 /**
@@ -62,11 +63,11 @@ final class PartitionLookups {
     CompletableFuture<Void> run() {
         List<CompletableFuture<Void>> workers = new ArrayList<>();
         while (workers.size() < CONCURRENT_SEARCHES && !waiting.isEmpty()) {
-            var done = new CompletableFuture<Void>();
+            var done = new WatchedFuture<Void>();
             workers.add(done);
             work(done);
         }
-        return CompletableFuture.allOf(workers.toArray(CompletableFuture[]::new));
+        return WatchedFuture.allOf(workers.toArray(CompletableFuture[]::new));
     }
 
     private void work(CompletableFuture<Void> done) {
@@ -84,7 +85,7 @@ final class PartitionLookups {
         Slot<T> slot = search.slot();
         if (!hasTimeFor(0)) {
             slot.errorCode().accept(Errors.LEADER_NOT_AVAILABLE.code());
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         return search.start().get().thenAccept(found -> answer(slot, found)).exceptionally(failure -> {
             // Anything else is damage, which is being mended.
@@ -101,11 +102,11 @@ final class PartitionLookups {
         int millis = context.allowance().readDebtMillis(topic);
         if (millis == 0 || !hasTimeFor(millis)) {
             return hasTimeFor(millis)
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(new OutOfTime());
+                    ? WatchedFuture.completedFuture(null)
+                    : WatchedFuture.failedFuture(new OutOfTime());
         }
         Executor later = CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, context.executor());
-        return CompletableFuture.runAsync(() -> requireTimeFor(0), later);
+        return WatchedFuture.runAsync(() -> requireTimeFor(0), later);
     }
 
     /**
@@ -113,7 +114,7 @@ final class PartitionLookups {
      * that is looked at again.
      */
     <T> CompletableFuture<T> inBackground(Topic topic, Supplier<T> work) {
-        return CompletableFuture.supplyAsync(
+        return WatchedFuture.supplyAsync(
                 () -> {
                     requireTimeFor(context.allowance().readDebtMillis(topic));
                     return work.get();

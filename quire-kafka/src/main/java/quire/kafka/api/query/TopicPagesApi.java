@@ -3,7 +3,6 @@ package quire.kafka.api.query;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
@@ -27,6 +26,7 @@ import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
 /**
@@ -52,7 +52,7 @@ public record TopicPagesApi(PartitionLocator directory) implements Endpoint {
         exchange.handle(body, true, kept -> {
             var request = exchange.parse(new DescribeTopicPartitionsRequestData(), kept);
             if (!hasValidCursor(request)) {
-                return CompletableFuture.failedFuture(Errors.INVALID_REQUEST.exception());
+                return WatchedFuture.failedFuture(Errors.INVALID_REQUEST.exception());
             }
             return directory.whenCurrent(() -> page(request), exchange.context().background());
         });

@@ -14,6 +14,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 import quire.model.entry.CommittedBatch;
 
@@ -31,7 +32,7 @@ final class LoanReader implements IntFunction<ByteBuffer> {
     private final InFlightRequest call;
     private final ReplyMemory memory;
     private final long startNanos = System.nanoTime();
-    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final CompletableFuture<Void> done = new WatchedFuture<>();
     private final ArrayDeque<LoanRecords> unread = new ArrayDeque<>(2);
     private final int maxBytes;
     private int sizeBytes;

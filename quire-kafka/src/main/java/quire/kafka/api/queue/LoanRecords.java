@@ -17,6 +17,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.PooledRecords;
 import quire.model.OffsetGaps;
+import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 
 /** The batches that hold one loan's messages, gathered a read at a time. One thread has it at a time. */
@@ -85,7 +86,7 @@ final class LoanRecords {
         }
         return from < to
                 ? here.journal().findAborts(here.topic(), here.route(), from, to, Aborts.Patience.BRIEF)
-                : CompletableFuture.completedFuture(Aborts.NONE);
+                : WatchedFuture.completedFuture(Aborts.NONE);
     }
 
     /** Whether {@link #take} would have to go through a batch's messages, which may be too long a job for an event loop. */

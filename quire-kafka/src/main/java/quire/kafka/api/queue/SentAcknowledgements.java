@@ -17,6 +17,7 @@ import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Deliveries;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
+import quire.model.WatchedFuture;
 
 /** The acknowledgements in one ShareFetch or ShareAcknowledge request, and what became of each partition's. */
 final class SentAcknowledgements {
@@ -116,7 +117,7 @@ final class SentAcknowledgements {
     /** Completes, perhaps on the engine thread, once {@link #results} are known. */
     CompletableFuture<Void> submit(QueueDesk desk, QueueWorker worker, Whereabouts whereabouts) {
         if (valid.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return WatchedFuture.completedFuture(null);
         }
         Map<PartitionRef, CompletableFuture<QueueResult>> pending = new LinkedHashMap<>(2);
         valid.forEach((partition, runs) -> {
@@ -128,7 +129,7 @@ final class SentAcknowledgements {
             }
         });
         valid.clear();
-        return CompletableFuture.allOf(pending.values().toArray(CompletableFuture[]::new))
+        return WatchedFuture.allOf(pending.values().toArray(CompletableFuture[]::new))
                 .thenRun(() -> pending.forEach((partition, result) -> results.put(partition, errorFor(result.join()))));
     }
 

@@ -20,6 +20,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.LongPollTimers;
 import quire.kafka.net.Loop;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 import quire.spi.LeadershipWait;
 
@@ -55,7 +56,7 @@ final class ShareFetchCall {
     private final int maxWaitMillis;
     private final LongPollTimers.Alarm deadline = new LongPollTimers.Alarm(this::stopWaiting);
     private final Map<PartitionRef, Errors> refused = new LinkedHashMap<>(0);
-    private CompletableFuture<Void> acknowledged = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> acknowledged = WatchedFuture.completedFuture(null);
     private Runnable onEnd = () -> {};
     private @Nullable Claim claim;
     private boolean mayWait;

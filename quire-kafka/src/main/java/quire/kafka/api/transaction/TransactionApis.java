@@ -31,6 +31,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
 /** AddPartitionsToTxn, EndTxn, and InitProducerId with a transactional id. */
@@ -165,7 +166,7 @@ public record TransactionApis(Broker broker) {
         var producer = new ProducerSession(
                 request.v3AndBelowTransactionalId(), request.v3AndBelowProducerId(), request.v3AndBelowProducerEpoch());
         CompletableFuture<Errors> added = acceptable.size() < askedFor
-                ? CompletableFuture.completedFuture(Errors.OPERATION_NOT_ATTEMPTED)
+                ? WatchedFuture.completedFuture(Errors.OPERATION_NOT_ATTEMPTED)
                 : desk().addPartitions(producer, partitionIds)
                         .thenApplyAsync(answer -> TransactionErrors.of(answer.ruling(), context), context.executor());
         return added.thenApply(error -> {
