@@ -85,6 +85,7 @@ final class Link {
             ByteBuf frames = pending;
             usualBytes = Math.clamp(frames.readableBytes(), usualBytes - usualBytes / 16, FLUSH_BYTES);
             pending = null;
+            backlog.onSent(frames.readableBytes());
             if (outlet == null) {
                 channel.writeAndFlush(frames, channel.voidPromise());
             } else {
@@ -94,7 +95,7 @@ final class Link {
     }
 
     void tick() {
-        backlog.tick(
+        backlog.tick(() ->
                 channel == null || isMoving
                         ? SendBacklog.Reading.NONE
                         : Sockets.progressOf(channel, outlet == null ? 0 : outlet.waitingBytes()));

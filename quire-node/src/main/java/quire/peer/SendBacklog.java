@@ -1,5 +1,6 @@
 package quire.peer;
 
+import java.util.function.Supplier;
 import quire.model.Ticks;
 
 /** Tells a connection that is full, whose bytes wait but flow, from one that is idle, keeps up, or gets next to nothing through. */
@@ -18,8 +19,26 @@ final class SendBacklog {
     }
 
     private Reading last = Reading.NONE;
+
+    /** Sent since the last reading. */
+    private long unreadBytes;
+
     private double recentBytes;
     private int fullTicksLeft;
+
+    void onSent(int bytes) {
+        unreadBytes += bytes;
+    }
+
+    /** @param kernel asked only if enough has been sent for a backlog, since asking costs a system call */
+    void tick(Supplier<Reading> kernel) {
+        if (last.undeliveredBytes() + unreadBytes < LEAST_STANDING_BYTES) {
+            tick(last);
+        } else {
+            unreadBytes = 0;
+            tick(kernel.get());
+        }
+    }
 
     void tick(Reading now) {
         long delivered = Math.max(0, now.deliveredBytes() - last.deliveredBytes());

@@ -1,5 +1,6 @@
 package quire.peer;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -41,5 +42,18 @@ class SendBacklogTest {
             deliveredBytes += bytesPerTick;
             backlog.tick(new SendBacklog.Reading(deliveredBytes, waitingBytes));
         }
+    }
+
+    @Test
+    void theKernelIsAskedOnlyOnceEnoughHasBeenSentForABacklog() {
+        var quiet = new SendBacklog();
+        var questions = new AtomicInteger();
+
+        for (int tick = 0; tick < 100; tick++) {
+            quiet.onSent(1 << 10);
+            quiet.tick(() -> new SendBacklog.Reading((64L << 10) * questions.incrementAndGet(), 0));
+        }
+
+        assertThat(questions).hasValue(1);
     }
 }

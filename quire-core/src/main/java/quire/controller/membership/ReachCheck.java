@@ -21,7 +21,8 @@ import quire.protocol.ControlMessage;
  * a controller could go on committing, and fence nodes that everybody else reaches.
  *
  * <p>One node that is out of reach is fenced first. If it stays silent, or there are two, the controller asks the other
- * voters whom they reach, and hands over to one that reaches more. If it can't even ask, it lets the next voter try.
+ * voters whom they reach, and hands over to one that reaches more. If it can't even ask, it lets the next voter try,
+ * and it does that without further waiting if it has just lost every other node.
  */
 public final class ReachCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ReachCheck.class);
@@ -75,16 +76,20 @@ public final class ReachCheck {
             canvassTick = tick;
             followers.forEach(voter -> network.send(voter, new ControlMessage.Canvass()));
         }
-        List<Integer> unheard = followers.stream()
-                .filter(voter -> topology.node(voter) instanceof NodeInfo node && detector.isLongSilent(node))
-                .toList();
         int reached = topology.nodes().size() - missing.size();
-        boolean isSuspect = unheard.size() == followers.size() || reached <= missing.size();
         boolean isAlone = reached <= 1;
-        if (!unheard.isEmpty()
-                && missing.size() > 1
-                && isSuspect
-                && (isAlone || tick >= uninformedTick + UNINFORMED_RETRY_TICKS)) {
+        boolean isFirstTry = tick >= uninformedTick + UNINFORMED_RETRY_TICKS;
+        // Its own node answers, and its followers are running. So no stall explains that all the others fell silent.
+        boolean hasLostItsLinks = isAlone
+                && isFirstTry
+                && topology.node(quorum.self()) instanceof NodeInfo own
+                && detector.isResponsive(own);
+        List<Integer> unheard = followers.stream()
+                .filter(voter -> topology.node(voter) instanceof NodeInfo node
+                        && (detector.isLongSilent(node) || (hasLostItsLinks && detector.hasKeptUp(node))))
+                .toList();
+        boolean isSuspect = unheard.size() == followers.size() || reached <= missing.size();
+        if (!unheard.isEmpty() && missing.size() > 1 && isSuspect && (isAlone || isFirstTry)) {
             // Round the voters in order, so that two which are both cut off don't keep it between them.
             int next = unheard.stream()
                     .min(Comparator.comparing((Integer voter) -> voter < quorum.self())

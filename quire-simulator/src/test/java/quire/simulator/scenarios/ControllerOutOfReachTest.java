@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +44,30 @@ class ControllerOutOfReachTest extends OneJournalStory {
 
         assertWritesGoOnUnderOneController();
         assertThat(cluster.activeController()).isNotSameAs(controller);
+    }
+
+    @Test
+    void aControllerThatLosesItsPeerPortIsFencedNearlyAsSoonAsAnyNode() {
+        cluster.runFor(ofSeconds(2));
+        SimulatedNode controller = cluster.activeController();
+        cluster.nodes().forEach(node -> cluster.network().cutPeerPort(controller, node));
+
+        cluster.runUntil(() -> !a.broker().cluster().topology().node(controller.id()).isRunning(), ofMillis(2200));
+    }
+
+    @Test
+    void aPauseOfAllTheOtherNodesFencesNobody() {
+        cluster.runFor(ofSeconds(2));
+        int epoch = orders.row().epoch();
+        SimulatedNode controller = cluster.activeController();
+        List<SimulatedNode> others = cluster.nodes().stream().filter(node -> node != controller).toList();
+
+        others.forEach(SimulatedNode::pause);
+        cluster.runFor(ofSeconds(1));
+        others.forEach(SimulatedNode::resume);
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(orders.row().epoch()).isEqualTo(epoch);
     }
 
     @Test
