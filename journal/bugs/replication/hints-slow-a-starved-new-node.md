@@ -1,5 +1,5 @@
 # Hints to the scheduler slowed a starved new node
-<!-- index: Replication and health | a campaign that cuts the controller's peer port went from about 7.5 s to about 10 -->
+<!-- index: Replication and health | a campaign that cuts the controller's peer port went from about 7.5 s to about 10; it now takes 5 -->
 
 **Found by** `FaultTest`, whose hot writes waited 12.2 s at a cut of the controller's peer port.
 
@@ -19,5 +19,16 @@ Eight campaigns ran side by side, on four cores each:
 
 **Fix.** Hints are given only while the node works in rounds, as in 0.2.0.
 
-**What is left.** These runs are too few to show what that gains, and the margin is still thinner than 0.2.0's. The two meters stay, since they keep full links from reordering messages.
-Next, try making them cheaper, and having a controller that reaches nobody hand over sooner than after 3.2 s.
+These runs are too few to show what that gained, and the margin was still thinner than 0.2.0's. The two meters stay, since they keep full links from reordering messages.
+
+**The second fix** went at the failover itself. In the logs, the cut controller handed over after 3.2 s, its successor led 0.4 s later and fenced it after another 0.9, and the takeovers took 0.6 s.
+
+| option | verdict |
+|---|---|
+| **Hand over after 0.8 s if every other node has just fallen silent** | Built. The 3 s allow for a stall. But its own node answers and its followers answer in the quorum, so nobody is stalled. A mistake costs a change of controller, once a minute at most, and changes no leader |
+| Let the successor use the silence that others saw | It does already, but for a last chance of 0.6 s. Without that, a mistaken handover would fence a sound node |
+| **Ask the kernel about a link only once 64 KiB may be waiting in it** | Built. A quiet link now costs no system call. Its gain wasn't measured by itself |
+
+Two campaigns ran side by side, on four cores each. The longest waits were 7.4 and 7.2 s before, and 4.8, 4.9 and 4.3 s after.
+
+**Tests.** `ControllerOutOfReachTest.aControllerThatLosesItsPeerPortIsFenced…`, `SendBacklogTest.theKernelIsAsked…`.

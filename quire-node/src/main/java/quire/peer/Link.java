@@ -95,10 +95,9 @@ final class Link {
     }
 
     void tick() {
-        backlog.tick(() ->
-                channel == null || isMoving
-                        ? SendBacklog.Reading.NONE
-                        : Sockets.progressOf(channel, outlet == null ? 0 : outlet.waitingBytes()));
+        backlog.tick(() -> channel == null || isMoving
+                ? SendBacklog.Reading.NONE
+                : Sockets.progressOf(channel, outlet == null ? 0 : outlet.waitingBytes()));
     }
 
     boolean isFull() {

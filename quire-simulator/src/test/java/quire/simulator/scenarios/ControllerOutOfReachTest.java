@@ -52,7 +52,8 @@ class ControllerOutOfReachTest extends OneJournalStory {
         SimulatedNode controller = cluster.activeController();
         cluster.nodes().forEach(node -> cluster.network().cutPeerPort(controller, node));
 
-        cluster.runUntil(() -> !a.broker().cluster().topology().node(controller.id()).isRunning(), ofMillis(2200));
+        cluster.runUntil(
+                () -> !a.broker().cluster().topology().node(controller.id()).isRunning(), ofMillis(2200));
     }
 
     @Test
@@ -60,7 +61,8 @@ class ControllerOutOfReachTest extends OneJournalStory {
         cluster.runFor(ofSeconds(2));
         int epoch = orders.row().epoch();
         SimulatedNode controller = cluster.activeController();
-        List<SimulatedNode> others = cluster.nodes().stream().filter(node -> node != controller).toList();
+        List<SimulatedNode> others =
+                cluster.nodes().stream().filter(node -> node != controller).toList();
 
         others.forEach(SimulatedNode::pause);
         cluster.runFor(ofSeconds(1));
