@@ -3,7 +3,7 @@
   <conversionRule conversionWord="safeMessage" class="quire.cli.logging.SafeLogMessage"/>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
-    <filter class="quire.cli.logging.CoordinatorErrorLimit"/>
+    <filter class="quire.cli.logging.RepeatedErrorLimit"/>
     <encoder>
       <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level %safeMessage%n</pattern>
     </encoder>

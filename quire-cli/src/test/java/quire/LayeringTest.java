@@ -1,5 +1,9 @@
 package quire;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import quire.model.WatchedFuture;
+import quire.model.UnexpectedFailure;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -38,6 +42,8 @@ class LayeringTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(STATE_MACHINES)
+                // It only looks up its own thread's handler.
+                .and().doNotBelongToAnyOf(UnexpectedFailure.class)
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
@@ -48,6 +54,24 @@ class LayeringTest {
                 .callMethod(System.class, "nanoTime")
                 .orShould()
                 .callMethod(System.class, "currentTimeMillis")
+                .check(QUIRE);
+    }
+
+    @Test
+    void nodesMakeOnlyFuturesThatReportBugs() {
+        DescribedPredicate<JavaCall<?>> unwatched = DescribedPredicate.describe(
+                "makes a plain future, or gives one a callback that isn't watched",
+                call -> call.getTargetOwner().isEquivalentTo(CompletableFuture.class)
+                        && (call.getName().matches("<init>|(completed|failed).*|a(ll|ny)Of|(supply|run)Async|.*(Either|Both).*")
+                                || (call.getName().endsWith("Async")
+                                        && !call.getTarget().getRawParameterTypes().getLast().isEquivalentTo(Executor.class))));
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("quire.cli..", "quire.bench..")
+                .and()
+                .doNotBelongToAnyOf(WatchedFuture.class)
+                .should()
+                .callCodeUnitWhere(unwatched)
                 .check(QUIRE);
     }
 

@@ -1,5 +1,6 @@
 package quire.cli;
 
+import quire.cli.logging.UncaughtFailures;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.io.IOException;
@@ -102,6 +103,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config = identity.with(settings);
         Ports.requireFree(
                 config.id(), new Address(config.bindHost(), config.address().port()));
+        Thread.setDefaultUncaughtExceptionHandler(new UncaughtFailures());
         Decompressors.load();
         if (restored) {
             DataFolder.markRestored(config);

@@ -13,9 +13,14 @@ public final class UnexpectedFailure extends RuntimeException {
 
     public static void reportIfBug(Throwable thrown) {
         if (isBug(thrown)) {
-            Thread thread = Thread.currentThread();
-            thread.getUncaughtExceptionHandler().uncaughtException(thread, new UnexpectedFailure(thrown));
+            report(thrown);
         }
+    }
+
+    /** For a place where no failure is foreseen. */
+    public static void report(Throwable thrown) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, new UnexpectedFailure(thrown));
     }
 
     /** What is foreseen has a type of its own, such as {@link StepFailedException}. Most of the JDK's mean a mistake. */

@@ -1,5 +1,7 @@
 package quire.testrunner;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileOutputStream;
@@ -28,6 +30,10 @@ final class Worker implements TestExecutionListener {
 
     static final String FAILURE_MARK = "=== FAILED ";
 
+    /** The product's report of one. It fails the next test to end, whatever that test has asserted. */
+    private static final String BUG_IN_A_CALLBACK = "UnexpectedFailure";
+
+    private final AtomicReference<@Nullable Throwable> bug = new AtomicReference<>();
     private final TestPlan plan;
     private final Consumer<Result> results;
     private final PrintStream log;
@@ -53,7 +59,19 @@ final class Worker implements TestExecutionListener {
                         .map(selector -> DiscoverySelectors.parse(selector).orElseThrow())
                         .toList())
                 .build());
-        launcher.execute(plan, new Worker(plan, results, log));
+        var worker = new Worker(plan, results, log);
+        Thread.UncaughtExceptionHandler before = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler(worker::onUncaught);
+        launcher.execute(plan, worker);
+        Thread.setDefaultUncaughtExceptionHandler(before);
+    }
+
+    private void onUncaught(Thread thread, Throwable thrown) {
+        log.print("Exception in thread " + thread.getName() + ": ");
+        thrown.printStackTrace(log);
+        if (thrown.getClass().getSimpleName().equals(BUG_IN_A_CALLBACK)) {
+            bug.compareAndSet(null, thrown);
+        }
     }
 
     @Override
@@ -70,7 +88,9 @@ final class Worker implements TestExecutionListener {
     }
 
     @Override
-    public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+    public void executionFinished(TestIdentifier test, TestExecutionResult own) {
+        TestExecutionResult result = own.getStatus() != TestExecutionResult.Status.FAILED && bug.getAndSet(null) instanceof Throwable met
+                ? TestExecutionResult.failed(met) : own;
         double seconds = (System.nanoTime() - startedNanos.getOrDefault(test, System.nanoTime())) / 1e9;
         String detail = result.getThrowable().map(Worker::describe).orElse("");
         switch (result.getStatus()) {

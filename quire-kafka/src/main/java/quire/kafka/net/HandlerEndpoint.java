@@ -1,5 +1,6 @@
 package quire.kafka.net;
 
+import quire.model.UnexpectedFailure;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import quire.kafka.RequestContext;
@@ -20,7 +21,8 @@ public record HandlerEndpoint(ApiSpec spec, ApiSpec.Handler<ApiMessage> handler)
                         ? context.onceSettled(() -> handler.apply(context, request))
                         : handler.apply(context, request);
             } catch (RuntimeException e) {
-                return WatchedFuture.failedFuture(e);
+UnexpectedFailure.reportIfBug(e);
+return WatchedFuture.failedFuture(e);
             }
         });
     }

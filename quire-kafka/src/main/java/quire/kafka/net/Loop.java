@@ -1,5 +1,6 @@
 package quire.kafka.net;
 
+import quire.model.UnexpectedFailure;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -29,7 +30,6 @@ import quire.spi.ReadBarrier;
  * a commit that completes a thousand requests costs one wake-up, and a pipelining client one system call.
  */
 public final class Loop implements ReadBarrier.Scheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
     private static final int MAIL_PER_TURN = 4096;
     private static final long BULK_NANOS_PER_TURN = 1_000_000;
 
@@ -166,7 +166,7 @@ public final class Loop implements ReadBarrier.Scheduler {
                 attendConnections();
             }
         } catch (RuntimeException e) {
-            LOG.error("A task failed on a Kafka event loop. Other requests are unaffected.", e);
+            UnexpectedFailure.report(e);
         } finally {
             inTurn = false;
             endTurn();

@@ -1,5 +1,6 @@
 package quire.kafka.api.queue;
 
+import quire.model.StepFailedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class DeadLetterBatch {
         try {
             return MessageCopies.fitting(codec, compression -> copy(messages, codec, compression));
         } catch (RecordTooLargeException _) {
-            throw new IllegalArgumentException("a message is too large for the dead-letter topic's max.message.bytes");
+            throw new StepFailedException("a message is too large for the dead-letter topic's max.message.bytes");
         }
     }
 

@@ -9,7 +9,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorService;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
-class CoordinatorErrorLimitTest {
+class RepeatedErrorLimitTest {
     @Test
     void aFloodOfTheGroupLibrarysErrorsIsCutShortAndHidesNoOthers() {
         var log = new ByteArrayOutputStream();
