@@ -1,15 +1,20 @@
-# A Produce request over 32 MiB gets no error
-<!-- index: Producers | open: the connection is closed, so its producer retries until it times out -->
+# A Produce request over 32 MiB got no error
+<!-- index: Producers | the connection was closed, so its producer retried until it timed out; a node now takes 100 MiB, one such request at a time -->
 
 **Found by** an independent test with stock clients.
 
 **How it showed.** librdkafka, with its own limit raised, retried one message of 40 MB for five minutes, and the nine small ones behind it timed out too.
 A default kafkajs `send` of 360 valid messages of 100 KB failed with `ECONNRESET`. Kafka refuses only the large message, and stores all 360.
 
-**Cause.** `RequestReader.frontRoute` closes the connection once a frame's length is over `ProduceApi.MAX_FRAME_BYTES`. Clients take a close for a passing fault.
+**Cause.** `RequestReader.frontRoute` closed the connection once a frame's length was over 32 MiB. Clients take a close for a passing fault.
 Kafka closes too, but by default only above 100 MiB.
 
-**Open.** No fix has been tried. An answer must name each partition, and the names lie between the batches. So a fix must either hold the whole frame, which
-a small heap can't afford, or read it a partition at a time.
+**Fix.** The limit is Kafka's, or an eighth of the heap if that is less. Each event loop may hold two requests beyond its memory, so raising the limit alone would have let
+eight of 100 MiB in. `HugeRequests` lets a node hold one request over 32 MiB at a time, in the order of asking. A tenant that holds the turn while another waits has 3 s to finish sending.
 
-**Test.** `ProduceTest.aMessageOfFortyMebibytes…` is expected to fail. It passes with 30 MiB.
+**Considered.** Cutting a frame into one request for each partition as it arrives needs no memory, and no limit. But the answers must be kept and merged, which takes memory that nobody is charged for,
+and a frame that turns out to be malformed has been stored in part.
+
+**Cost.** The frame is copied on its event loop, so the longest such pause is three times as long, and at the same quota a third as frequent. It was not measured.
+
+**Tests.** `ProduceTest.aMessageOfFortyMebibytes…`, `ConnectionTest.hugeRequestsAreHeldOneAtATimeAndAllStored`.

@@ -1,9 +1,5 @@
 package quire;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import quire.model.WatchedFuture;
-import quire.model.UnexpectedFailure;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -17,8 +13,12 @@ import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quire.model.UnexpectedFailure;
+import quire.model.WatchedFuture;
 import quire.spi.UsesFeatures;
 
 class LayeringTest {
@@ -43,7 +43,8 @@ class LayeringTest {
                 .that()
                 .resideInAnyPackage(STATE_MACHINES)
                 // It only looks up its own thread's handler.
-                .and().doNotBelongToAnyOf(UnexpectedFailure.class)
+                .and()
+                .doNotBelongToAnyOf(UnexpectedFailure.class)
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
@@ -62,9 +63,14 @@ class LayeringTest {
         DescribedPredicate<JavaCall<?>> unwatched = DescribedPredicate.describe(
                 "makes a plain future, or gives one a callback that isn't watched",
                 call -> call.getTargetOwner().isEquivalentTo(CompletableFuture.class)
-                        && (call.getName().matches("<init>|(completed|failed).*|a(ll|ny)Of|(supply|run)Async|.*(Either|Both).*")
+                        && (call.getName()
+                                        .matches(
+                                                "<init>|(completed|failed).*|a(ll|ny)Of|(supply|run)Async|.*(Either|Both).*")
                                 || (call.getName().endsWith("Async")
-                                        && !call.getTarget().getRawParameterTypes().getLast().isEquivalentTo(Executor.class))));
+                                        && !call.getTarget()
+                                                .getRawParameterTypes()
+                                                .getLast()
+                                                .isEquivalentTo(Executor.class))));
         noClasses()
                 .that()
                 .resideOutsideOfPackages("quire.cli..", "quire.bench..")

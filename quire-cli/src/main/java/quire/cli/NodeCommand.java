@@ -1,6 +1,5 @@
 package quire.cli;
 
-import quire.cli.logging.UncaughtFailures;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import quire.cli.logging.UncaughtFailures;
 import quire.cli.operate.DecommissionCommand;
 import quire.cli.operate.NodeSetCommand;
 import quire.cli.operate.SafeToStopCommand;

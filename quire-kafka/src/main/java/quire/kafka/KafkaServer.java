@@ -130,10 +130,9 @@ public final class KafkaServer implements AutoCloseable {
     private static ApiRoute routeTo(ApiSpec api, PartitionLocator directory) {
         return switch (api.serving()) {
             case ApiSpec.ByEndpoint own -> ApiRoute.to(api, own.endpoints());
-            case ApiSpec.ByHandler handled -> {
-                var endpoint = new HandlerEndpoint(api, AccessPolicy.guard(handled, api.audited(), directory));
-                yield ApiRoute.to(api, (_, _) -> endpoint);
-            }
+            case ApiSpec.ByHandler handled ->
+                ApiRoute.to(
+                        api, (_, _) -> new HandlerEndpoint(api, new AccessPolicy(handled, api.audited(), directory)));
         };
     }
 

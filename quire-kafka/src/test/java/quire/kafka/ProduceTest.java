@@ -122,9 +122,6 @@ class ProduceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A frame over 32 MiB closes its connection unread",
-            withExceptions = UncheckedIOException.class)
     void aMessageOfFortyMebibytesIsRefusedWithAnErrorAndTheNextIsStored() {
         assertThat(write(client, ORDERS, 0, batch("x".repeat(40 << 20)))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
         assertThat(write(client, ORDERS, 0, batch("small"))).isEqualTo(Errors.NONE);

@@ -12,15 +12,24 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quire.model.metadata.Acl;
 import quire.model.metadata.Change;
 import quire.model.metadata.Login;
 import quire.model.metadata.TenantAcls;
+import quire.model.metadata.Topic;
 import quire.security.Verifier;
 
 class StaleAclsTest {
@@ -61,5 +70,69 @@ class StaleAclsTest {
                         .noneMatch(error -> error.exception() instanceof AuthorizationException);
             }
         }
+    }
+
+    @Test
+    void aCommitThatWaitsToHearOfARightIsNotOvertaken() throws IOException {
+        try (var node = new SecureServer()) {
+            Topic orders = node.broker.createTopic("acme.orders", 1);
+            Topic secrets = node.broker.createTopic("acme.secrets", 1);
+            node.addRestricted("acme.app", false);
+            long id = node.broker.cluster().catalog().tenants().idOf("acme").value();
+            node.broker.change(new Change.PutAcls(new TenantAcls(
+                    "acme",
+                    id,
+                    List.of(
+                            new Acl(
+                                    ResourceType.GROUP.code(),
+                                    Acl.ANY,
+                                    false,
+                                    Acl.ANY,
+                                    Acl.ANY,
+                                    AclOperation.ALL.code(),
+                                    true),
+                            new Acl(
+                                    ResourceType.TOPIC.code(),
+                                    "orders",
+                                    false,
+                                    Acl.ANY,
+                                    Acl.ANY,
+                                    AclOperation.ALL.code(),
+                                    true)))));
+            try (RawClient app = node.connectAs("acme.app")) {
+                assertThat(SecureServer.commit(app, "acme.billing", orders)).isEmpty();
+                var sync = new CompletableFuture<Boolean>();
+                node.broker.synced = sync;
+                long started = node.server.stats().requests();
+
+                app.send(commit(7, orders, secrets), 9);
+                app.send(commit(8, orders), 9);
+                TestServer.await("both have begun", () -> node.server.stats().requests() == started + 2);
+                sync.complete(true);
+
+                assertThat(SecureServer.errorsIn(app.receive(OffsetCommitResponseData.class)))
+                        .containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED);
+                assertThat(SecureServer.errorsIn(app.receive(OffsetCommitResponseData.class)))
+                        .isEmpty();
+                app.send(new OffsetFetchRequestData().setGroupId("acme.billing").setTopics(null), 7);
+                assertThat(app.receive(OffsetFetchResponseData.class)
+                                .topics()
+                                .getFirst()
+                                .partitions()
+                                .getFirst()
+                                .committedOffset())
+                        .isEqualTo(8);
+            }
+        }
+    }
+
+    private static OffsetCommitRequestData commit(long offset, Topic... topics) {
+        return new OffsetCommitRequestData()
+                .setGroupId("acme.billing")
+                .setTopics(Stream.of(topics)
+                        .map(topic -> new OffsetCommitRequestTopic()
+                                .setName(topic.name())
+                                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset))))
+                        .toList());
     }
 }

@@ -69,9 +69,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         boolean wantsBody = !request.method().equals(HttpMethod.HEAD);
         // The console has a form of its own, and a browser must not ask for a password as well.
         boolean isFromAScript = request.headers().contains("Sec-Fetch-Dest", "empty", false);
-        var _ = WatchedFuture.completedFuture(request).thenCompose(asked -> answer(asked, context)).exceptionally(HttpConnection::explain)
+        var _ = WatchedFuture.completedFuture(request)
+                .thenCompose(asked -> answer(asked, context))
+                .exceptionally(HttpConnection::explain)
                 .thenAccept(response -> send(response, wantsBody, isFromAScript, context))
-                .whenComplete((_, failure) -> { if (failure != null) { context.close(); } });
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        context.close();
+                    }
+                });
     }
 
     @Override

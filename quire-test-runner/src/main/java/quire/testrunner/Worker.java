@@ -1,7 +1,5 @@
 package quire.testrunner;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileOutputStream;
@@ -10,7 +8,9 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.UniqueId;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
@@ -89,8 +89,10 @@ final class Worker implements TestExecutionListener {
 
     @Override
     public void executionFinished(TestIdentifier test, TestExecutionResult own) {
-        TestExecutionResult result = own.getStatus() != TestExecutionResult.Status.FAILED && bug.getAndSet(null) instanceof Throwable met
-                ? TestExecutionResult.failed(met) : own;
+        TestExecutionResult result =
+                own.getStatus() != TestExecutionResult.Status.FAILED && bug.getAndSet(null) instanceof Throwable met
+                        ? TestExecutionResult.failed(met)
+                        : own;
         double seconds = (System.nanoTime() - startedNanos.getOrDefault(test, System.nanoTime())) / 1e9;
         String detail = result.getThrowable().map(Worker::describe).orElse("");
         switch (result.getStatus()) {

@@ -72,6 +72,12 @@ class PlannerTest {
     }
 
     @Test
+    void aBugThatACallbackReportsFailsTheTest() {
+        assertThat(run(plan(Samples.BugInACallback.class, Map.of())).getFirst().status())
+                .isEqualTo(Result.Status.FAILED);
+    }
+
+    @Test
     void aQuickRunLeavesOutOnlyTheLongTestsOfAClass() {
         var durations = new Durations(Map.of(MIXED, 61.0, MIXED + "#skips", 60.0));
         var planner = new Planner(new TestModule(Path.of("quire-core")), durations, new Selection(List.of(), true), 32);

@@ -38,6 +38,16 @@ final class Samples {
         }
     }
 
+    static class BugInACallback {
+        static class UnexpectedFailure extends RuntimeException {}
+
+        @Test
+        void noticesNothing() {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, new UnexpectedFailure());
+        }
+    }
+
     static class BrokenFixture {
         @BeforeAll
         static void start() {

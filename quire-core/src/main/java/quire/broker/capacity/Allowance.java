@@ -10,7 +10,7 @@ import quire.model.Ticks;
  * <p>It declares only what exceeds its <em>slice</em>, which it may keep for as long as it likes. All the slices together are the most by which a
  * tenant can exceed its limit.
  *
- * <p>Claims that don't all fit defeat each other. The nodes then take <em>turns</em> by id: one whose batch would fit after
+ * <p>Claims that don't all fit defeat each other. The nodes then take <em>turns</em>, by size and then by id: one whose batch would fit after
  * those before it keeps its claim, and the rest count without one until theirs would too.
  */
 final class Allowance {

@@ -186,12 +186,17 @@ public final class StoredBytesQuota {
             estimate.counting = false;
             long declared = declaredByNode.values().longStream().sum();
             long declaredLater = declaredByNode.int2LongEntrySet().stream()
-                    .filter(node -> node.getIntKey() > self)
+                    .filter(node -> isTurnLater(node.getIntKey(), node.getLongValue(), bytes))
                     .mapToLong(Int2LongMap.Entry::getLongValue)
                     .sum();
             allowance.settleClaim(
                     estimate.limit - estimate.bytes() - uncommitted - declared, declaredLater, bytes, tick);
         });
+    }
+
+    /** A much larger batch goes first, or small ones that keep coming would never leave it room. */
+    private boolean isTurnLater(int node, long declared, int ownBytes) {
+        return node > self ? declared <= 2L * ownBytes : 2 * declared < ownBytes;
     }
 
     public void tick() {

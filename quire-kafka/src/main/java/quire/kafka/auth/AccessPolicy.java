@@ -17,35 +17,51 @@ import quire.kafka.spec.MessageField;
 import quire.kafka.spec.RequiredAccess;
 import quire.model.WatchedFuture;
 
-/** Stands between clients and every handler. It checks what a request needs, and tells the audit log. */
-public final class AccessPolicy {
-    private AccessPolicy() {}
+/** Stands between one connection and a handler. It checks what a request needs, and tells the audit log. */
+public final class AccessPolicy implements ApiSpec.Handler<ApiMessage> {
+    private final ApiSpec.ByHandler api;
+    private final Audited audited;
+    private final PartitionLocator locator;
 
-    public static ApiSpec.Handler<ApiMessage> guard(ApiSpec.ByHandler api, Audited audited, PartitionLocator locator) {
-        return (context, request) -> {
-            if (context.principal() == KafkaPrincipal.ANONYMOUS) {
-                return api.handler().apply(context, request);
-            }
-            RequiredAccess access = api.access().apply(request);
-            Caller caller = context.caller();
-            if (caller.rights() == null || access.needs().stream().allMatch(need -> isAllowed(need, caller))) {
-                return serve(api, audited, access, context, request);
-            }
-            // Clients take a refusal as final, and this node may not have heard of a grant yet.
-            return locator.whenCurrent(
-                            () -> {
-                                if (caller.isRevoked()) {
-                                    throw new StaleMetadataException("the login has been revoked");
-                                }
-                                return serve(api, audited, access, context, request);
-                            },
-                            context.executor())
-                    .thenCompose(reply -> reply);
-        };
+    /** Completes when the latest request that had to wait has reached the handler. None may overtake it. */
+    private volatile CompletableFuture<?> handedOver = WatchedFuture.completedFuture(null);
+
+    public AccessPolicy(ApiSpec.ByHandler api, Audited audited, PartitionLocator locator) {
+        this.api = api;
+        this.audited = audited;
+        this.locator = locator;
     }
 
-    private static CompletableFuture<? extends ApiMessage> serve(
-            ApiSpec.ByHandler api, Audited audited, RequiredAccess access, RequestContext context, ApiMessage request) {
+    @Override
+    public CompletableFuture<? extends ApiMessage> apply(RequestContext context, ApiMessage request) {
+        if (context.principal() == KafkaPrincipal.ANONYMOUS) {
+            return api.handler().apply(context, request);
+        }
+        RequiredAccess access = api.access().apply(request);
+        Caller caller = context.caller();
+        boolean isAllowed =
+                caller.rights() == null || access.needs().stream().allMatch(need -> isAllowed(need, caller));
+        if (isAllowed && handedOver.isDone()) {
+            return serve(access, context, request);
+        }
+        // Clients take a refusal as final, and this node may not have heard of a grant yet.
+        CompletableFuture<?> turn = isAllowed
+                ? handedOver
+                : WatchedFuture.allOf(handedOver, locator.whenCurrent(() -> true, context.executor()));
+        CompletableFuture<CompletableFuture<? extends ApiMessage>> served = turn.thenApplyAsync(
+                _ -> {
+                    if (caller.isRevoked()) {
+                        throw new StaleMetadataException("the login has been revoked");
+                    }
+                    return serve(access, context, request);
+                },
+                context.executor());
+        handedOver = served.thenRun(() -> {});
+        return served.thenCompose(reply -> reply);
+    }
+
+    private CompletableFuture<? extends ApiMessage> serve(
+            RequiredAccess access, RequestContext context, ApiMessage request) {
         Errors refusal = refusalOf(access, context, false);
         if (refusal != Errors.NONE) {
             RequestAudit.refused(context, refusal);

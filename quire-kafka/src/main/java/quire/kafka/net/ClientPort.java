@@ -28,6 +28,7 @@ import quire.broker.Broker;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.kafka.ThreadProgress;
+import quire.kafka.net.share.HugeRequests;
 import quire.model.WatchedFuture;
 import quire.pacing.ClientLoop;
 import quire.pacing.Transport;
@@ -73,7 +74,9 @@ public final class ClientPort {
         var dismissals = new DisconnectThrottle(
                 () -> broker.cluster().topology().journals().stream().anyMatch(row -> broker.led(row.id()) != null),
                 System.nanoTime());
-        group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, dismissals)));
+        var huge = new HugeRequests();
+        group.forEach(
+                executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, dismissals, huge)));
     }
 
     public List<Loop> loops() {

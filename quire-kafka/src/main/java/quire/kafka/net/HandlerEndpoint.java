@@ -1,12 +1,12 @@
 package quire.kafka.net;
 
-import quire.model.UnexpectedFailure;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import quire.kafka.RequestContext;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
 import quire.kafka.spec.OnDisconnect;
+import quire.model.UnexpectedFailure;
 import quire.model.WatchedFuture;
 
 /** Runs a handler: on the loop if the request is small, and otherwise in the background. */
@@ -21,8 +21,8 @@ public record HandlerEndpoint(ApiSpec spec, ApiSpec.Handler<ApiMessage> handler)
                         ? context.onceSettled(() -> handler.apply(context, request))
                         : handler.apply(context, request);
             } catch (RuntimeException e) {
-UnexpectedFailure.reportIfBug(e);
-return WatchedFuture.failedFuture(e);
+                UnexpectedFailure.reportIfBug(e);
+                return WatchedFuture.failedFuture(e);
             }
         });
     }

@@ -1,6 +1,5 @@
 package quire.kafka.net;
 
-import quire.model.UnexpectedFailure;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -15,11 +14,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quire.kafka.KafkaConfig;
 import quire.kafka.net.share.Counter;
+import quire.kafka.net.share.HugeRequests;
 import quire.kafka.net.share.Shares;
+import quire.model.UnexpectedFailure;
 import quire.model.WatchedFuture;
 import quire.spi.ReadBarrier;
 
@@ -60,12 +59,17 @@ public final class Loop implements ReadBarrier.Scheduler {
     private boolean inTurn;
     private volatile long seconds;
 
-    Loop(EventLoop eventLoop, ByteBufAllocator allocator, KafkaConfig config, DisconnectThrottle dismissals) {
+    Loop(
+            EventLoop eventLoop,
+            ByteBufAllocator allocator,
+            KafkaConfig config,
+            DisconnectThrottle dismissals,
+            HugeRequests huge) {
         this.eventLoop = eventLoop;
         this.allocator = allocator;
         this.config = config;
         this.dismissals = dismissals;
-        shares = new Shares(config.limits().memoryBytes() / config.loops().count(), this, this::executeBulk);
+        shares = new Shares(config.limits().memoryBytes() / config.loops().count(), huge, this, this::executeBulk);
         alarms = new LongPollTimers(eventLoop, this::executeBulk);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
     }

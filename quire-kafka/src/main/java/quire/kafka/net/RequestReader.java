@@ -9,6 +9,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.net.share.HugeRequests;
 import quire.kafka.net.share.RequestMemory;
 import quire.kafka.net.share.Share;
 import quire.kafka.screen.ExcessiveRequestException;
@@ -80,6 +81,9 @@ final class RequestReader {
         if (memory == null) {
             Share share = connection.share();
             memory = (RequestCost.isOnLoop(route.key()) ? share.messages() : share.questions()).reservation(retry);
+        }
+        if (inbox.frameBytes() > HugeRequests.ABOVE_BYTES && route.key() == ApiKeys.PRODUCE && !memory.tryTakeTurn()) {
+            return false;
         }
         if (whole && demand == null) {
             demand = measure();

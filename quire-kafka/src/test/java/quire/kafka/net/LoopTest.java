@@ -20,6 +20,7 @@ import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaConfig.Limits;
 import quire.kafka.KafkaConfig.Loops;
 import quire.kafka.KafkaConfig.NewTopics;
+import quire.kafka.net.share.HugeRequests;
 
 class LoopTest {
     @Test
@@ -29,7 +30,8 @@ class LoopTest {
                 group.next(),
                 ByteBufAllocator.DEFAULT,
                 new KafkaConfig("127.0.0.1", 0, Loops.single(), new NewTopics(false, 1), Limits.USUAL),
-                new DisconnectThrottle(() -> false, 0));
+                new DisconnectThrottle(() -> false, 0),
+                new HugeRequests());
         var heard = new CompletableFuture<Integer>();
         var piecesDone = new AtomicInteger();
         Channel listener = new ServerBootstrap()

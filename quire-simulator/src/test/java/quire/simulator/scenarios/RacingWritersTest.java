@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantCommand;
@@ -135,8 +134,6 @@ class RacingWritersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "Each trickle claims a full share of the room, and the nodes with lower ids never give up their turn")
     void tricklesOnOtherNodesDoNotKeepOutABatchThatNeedsMostOfTheRoom() {
         SimulatedCluster cluster = SimulatedCluster.withNodes(9).start();
         SimulatedPartition last = onePerLeader(limitedTopic(cluster, 36)).getLast();

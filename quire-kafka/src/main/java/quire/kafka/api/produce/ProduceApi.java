@@ -10,6 +10,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.compat.RefusalMemory;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.share.HugeRequests;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Cost;
@@ -19,8 +20,9 @@ import quire.model.WatchedFuture;
 
 /** One connection's Produce requests. */
 public final class ProduceApi implements Endpoint {
-    /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
-    private static final int MAX_FRAME_BYTES = 32 << 20;
+    /** Kafka's default, unless the heap is small. A larger request closes its connection, as it does there. */
+    private static final int MAX_FRAME_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8, HugeRequests.ABOVE_BYTES, 100 << 20);
 
     /** librdkafka sends a request for each partition, and all of them should share a commit. */
     private static final int MAX_UNANSWERED = 4096;

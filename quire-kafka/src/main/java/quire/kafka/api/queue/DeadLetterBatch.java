@@ -1,6 +1,5 @@
 package quire.kafka.api.queue;
 
-import quire.model.StepFailedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import quire.kafka.batch.BatchRewriter;
 import quire.kafka.batch.MessageCopies;
 import quire.kafka.batch.MessageWalk;
 import quire.kafka.names.Namespace;
+import quire.model.StepFailedException;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 

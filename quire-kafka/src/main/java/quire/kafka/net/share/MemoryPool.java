@@ -12,6 +12,8 @@ final class MemoryPool {
     private static final int MAX_OVERDRAFTS = 2;
 
     final long limit;
+    final Executor loop;
+    final HugeRequests huge;
     final Counter used = new Counter();
     /** What narrows the other shares. It leaves out overdrafts, and what any one share holds beyond its most. */
     final Counter counted = new Counter();
@@ -19,10 +21,10 @@ final class MemoryPool {
     final Counter waiters = new Counter();
     private final SequencedSet<MemoryShare<?>> waiting = new LinkedHashSet<>();
     private final List<String> overdrawn = new ArrayList<>(MAX_OVERDRAFTS);
-    private final Executor loop;
     private boolean isCallDue;
 
-    MemoryPool(long limit, Executor loop) {
+    MemoryPool(long limit, Executor loop, HugeRequests huge) {
+        this.huge = huge;
         this.limit = limit;
         this.loop = loop;
     }

@@ -51,6 +51,7 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
         private long bytes;
         private long wanted;
         private boolean isOverdraft;
+        private boolean isHuge;
 
         private Reservation(Runnable retry) {
             this.retry = retry;
@@ -58,6 +59,12 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
 
         public boolean isEmpty() {
             return bytes == 0;
+        }
+
+        /** For a {@link HugeRequests huge request}, before it grows. Its turn lasts until it is released. */
+        public boolean tryTakeTurn() {
+            isHuge = true;
+            return pool.huge.isTurnOf(this, () -> pool.loop.execute(retry));
         }
 
         /** If it refuses, the reservation waits in line until it is tried again or released. */
@@ -85,11 +92,15 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
 
         public void stopWaiting() {
             dequeue(this);
+            if (isHuge) {
+                isHuge = false;
+                pool.huge.leave(this);
+            }
         }
 
         public void release() {
             resize(0, false);
-            dequeue(this);
+            stopWaiting();
         }
 
         /** Whether it matters to others how long this request's client takes to send it. */
@@ -98,7 +109,7 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
         }
 
         public boolean keepsOverdraftsWaiting() {
-            return isTenants && isOverdraft && pool.areOverdraftsAwaited();
+            return isTenants && ((isOverdraft && pool.areOverdraftsAwaited()) || (isHuge && pool.huge.isAnyWaiting()));
         }
 
         private void waitInLine() {

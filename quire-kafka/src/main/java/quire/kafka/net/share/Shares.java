@@ -45,11 +45,11 @@ public final class Shares {
     private final SideQueue commonInspector = new SideQueue(threads);
 
     /** @param afterOthers runs a task on the loop, and lets it look at its sockets between long ones */
-    public Shares(long memoryBytes, Executor loop, Executor afterOthers) {
+    public Shares(long memoryBytes, HugeRequests huge, Executor loop, Executor afterOthers) {
         this.afterOthers = afterOthers;
-        messages = new MemoryPool(memoryBytes, loop);
-        questions = new MemoryPool(memoryBytes / 2, loop);
-        replies = new MemoryPool(memoryBytes, loop);
+        messages = new MemoryPool(memoryBytes, loop, huge);
+        questions = new MemoryPool(memoryBytes / 2, loop, huge);
+        replies = new MemoryPool(memoryBytes, loop, huge);
         commonReplies = new ReplyMemory(replies, false);
         threads.allowCoreThreadTimeOut(true);
     }
