@@ -1,5 +1,5 @@
 # A commit that named a denied topic was overtaken
-<!-- index: Groups | it waited to hear of a grant, and the next commit on its connection didn't -->
+<!-- index: Clients, groups and tenants | it waited to hear of a grant, and the next commit on its connection didn't -->
 
 **Found by** an independent test of clients and logins. Release 0.2.0 doesn't have it.
 
