@@ -17,4 +17,4 @@ and a frame that turns out to be malformed has been stored in part.
 
 **Cost.** The frame is copied on its event loop, so the longest such pause is three times as long, and at the same quota a third as frequent. It was not measured.
 
-**Tests.** `ProduceTest.aMessageOfFortyMebibytes…`, `ConnectionTest.hugeRequestsAreHeldOneAtATimeAndAllStored`.
+**Tests.** `ProduceTest.aMessageOfFortyMebibytes…`, `HugeRequestsTest`.

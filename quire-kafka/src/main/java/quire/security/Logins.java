@@ -110,7 +110,7 @@ public final class Logins {
         return !isOperator(name) || tls.folder().knowsOperators();
     }
 
-    private static boolean isOperator(String name) {
+    public static boolean isOperator(String name) {
         return Login.tenantOf(name).equals(Tenant.OPERATOR);
     }
 

@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,10 +32,6 @@ import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -191,40 +186,6 @@ class ConnectionTest {
         MemoryRecords large = batch("x".repeat(300_000));
         IntStream.range(0, 10).forEach(_ -> send(client, ORDERS, 0, large));
         IntStream.range(0, 10).forEach(_ -> assertThat(outcome(client)).isEqualTo(Errors.NONE));
-    }
-
-    @Test
-    void hugeRequestsAreHeldOneAtATimeAndAllStored() {
-        Topic wide = node.broker.createTopic("wide", 40);
-        MemoryRecords large = batch("x".repeat(900_000));
-        node.broker.holdAppends(true);
-        List<CompletableFuture<ProduceResponseData>> replies = Stream.generate(this::connect)
-                .limit(3)
-                .map(client -> CompletableFuture.supplyAsync(
-                        () -> {
-                            var request =
-                                    new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
-                            request.topicData()
-                                    .add(new TopicProduceData()
-                                            .setName(wide.name())
-                                            .setPartitionData(IntStream.range(0, 40)
-                                                    .mapToObj(index -> new PartitionProduceData()
-                                                            .setIndex(index)
-                                                            .setRecords(large))
-                                                    .toList()));
-                            client.send(request, 9);
-                            return client.receive(ProduceResponseData.class);
-                        },
-                        Thread::startVirtualThread))
-                .toList();
-        await("one has come", () -> node.stats().requests() > 0);
-
-        assertThat(node.stats().heldRequestBytes()).isBetween(36_000_000L, 40_000_000L);
-        node.broker.holdAppends(false);
-        assertThat(replies)
-                .allSatisfy(reply -> assertThat(reply.thenApply(SecureServer::errorsIn))
-                        .succeedsWithin(TestServer.PATIENCE)
-                        .isEqualTo(Set.of()));
     }
 
     @Test

@@ -138,7 +138,9 @@ public final class HttpAuthenticator {
             identified = completedFuture(bySession(known, authorization.substring(BEARER.length()), from, call));
         } else {
             ClientLogin given = parse(authorization);
-            identified = UnauthenticatedConnection.on(channel).work(() -> byPassword(known, given, from, call));
+            identified = UnauthenticatedConnection.on(channel)
+                    .work(() -> byPassword(known, given, from, call))
+                    .thenCompose(pass -> pass);
         }
         return identified.thenApplyAsync(
                 pass -> {
@@ -176,9 +178,32 @@ public final class HttpAuthenticator {
         throw new ApiException(ApiException.UNAUTHORIZED, "the session has ended; log in again");
     }
 
-    private Pass byPassword(Logins logins, ClientLogin given, InetAddress from, String call) {
+    /** This node may not have heard of a tenant's new password yet, so it makes sure before it refuses one. */
+    private CompletableFuture<Pass> byPassword(Logins logins, ClientLogin given, InetAddress from, String call) {
         Logins.Claim claim = logins.claim(given.name());
-        return switch (logins.judge(claim, from, verifier -> verifier.acceptsPassword(given.password()))) {
+        Logins.Verdict verdict = logins.judge(claim, from, verifier -> verifier.acceptsPassword(given.password()));
+        boolean needsController = (verdict == Logins.Verdict.WRONG || verdict == Logins.Verdict.SUSPENDED)
+                && !Logins.isOperator(claim.name());
+        CompletableFuture<Boolean> certain = needsController
+                ? node.broker().sync().thenApply(isCurrent -> isCurrent && logins.stillHolds(verdict, claim))
+                : completedFuture(true);
+        return certain.thenApply(isCertain -> {
+            if (!isCertain) {
+                throw new ApiException(
+                        ApiException.UNAVAILABLE, "this node isn't sure that it knows the latest logins; try again");
+            }
+            return passFor(verdict, logins, claim, given, from, call);
+        });
+    }
+
+    private Pass passFor(
+            Logins.Verdict verdict,
+            Logins logins,
+            Logins.Claim claim,
+            ClientLogin given,
+            InetAddress from,
+            String call) {
+        return switch (verdict) {
             case WRONG, SUSPENDED -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
             case TOO_MANY_FAILURES ->
                 throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
