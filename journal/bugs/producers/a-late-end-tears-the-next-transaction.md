@@ -1,5 +1,5 @@
 # A late EndTxn ended an older client's next transaction
-<!-- index: Producers | its connection's age now gives it away, though a late write can't be told -->
+<!-- index: Producers | its connection's age gives it away, and most late writes too -->
 
 **Found by** the design of transactions, and listed as a known issue. Kafka does the same.
 
@@ -7,7 +7,18 @@
 
 **Fix.** Clients repeat a request only on a new connection. So the coordinator's node remembers the newest connection on which each producer has ended a transaction, and closes an older one that tries. A client that really uses several reconnects, and succeeds. An error would have made it retry on the same connection for ever.
 
-**Left.** The memory is one node's. If the repeat went to another coordinator, and the first node coordinates again when the late copy comes, it passes.
-A late write can still join the next transaction, if its client aborted without asking for a new epoch. It may be the only request that its leader ever got from that producer, and equals byte for byte what the next transaction could send, so nothing can tell them apart.
+**After a change of coordinator.** The repeat may have gone to another node. So a node notes the transactions that are open when it stops coordinating. If it finds a later one open on its return, it takes an EndTxn only on
+a connection that is newer than that, or has added partitions since. Closing every connection that is older than the leadership would be simpler. But kafkajs never repeats an EndTxn, so each hand-back would have failed a commit.
 
-**Test.** `TransactionTest.aLateCopyOfAnOlderClientsCommit…`. `aLateWriteOfAnOlderClients…` and `…ThoughAnotherCoordinatorTookItsRepeat` show what is left, and are expected to fail.
+**Late writes.** A client that gives a write up, and aborts without a new epoch, can find it in its next transaction. Only a connection from before the abort can carry it (`LateWrites`).
+
+| Option | Verdict |
+|---|---|
+| Close every such connection at its next write | Complete, but each ordinary abort would cost a reconnection, and kafkajs reorders overlapping sends when it retries |
+| Fail a transaction that has batches from an old and a new connection | An ordinary broken connection would be fatal to clients that never give up a write |
+| **Close it if the producer has written on a newer one, or none of the aborted transaction's batches had come** | Chosen. A client whose writes all arrived notices nothing |
+
+**Left.** A late write passes if an earlier one of its transaction had arrived, and it comes ahead of the next transaction's own, or to a node that didn't hear of the abort. Byte for byte, and by its connection, it is then an ordinary
+first write. kafkajs is safe from the first case: it takes the sequence back, so its own write is refused.
+
+**Tests.** `TransactionTest.aLateCopyOf…` and `aLateWrite…`. `aLateWriteDoesNotOpenTheNextTransaction…` shows what is left, and is expected to fail.

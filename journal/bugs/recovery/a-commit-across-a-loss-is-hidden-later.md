@@ -10,6 +10,11 @@ It needs cluster version 2. Such aborts are at most those that were open at the 
 
 **Not chosen.** Scanning on across the gap would give an abort whose marker was lost its producer's next outcome.
 
-**Left.** If a partition had over 1,024 aborts before a restore or a hole took some of their markers, a committed transaction that began as near the gap as the longest of those can't be told from them, and is hidden from then on.
+**Second fix.** A hole can also open among aborts that are unlisted already, when an earlier piece's journal loses its end. A commit that spanned the hole then lost its earlier messages.
+Every hole reaches the edge of a piece, so `NoteCommit` records each commit that began in an earlier piece, in 28 bytes, and the scan spares those. A row keeps 8,192 of them.
+Writing each commit's first offset into its marker would need no state, but the scan would have had to read on without bound to find that there is no such marker.
 
-**Tests.** `TransactionsAfterLossTest.transactionsThatOutlastALoss…`, `AbortScanTest.anUnlistedAbortWhoseMarkerIsLost…`.
+**What can't be done.** If the marker itself lay in the hole, among unlisted aborts, a commit and an abort leave the very same bytes behind. Such a transaction counts as aborted from the loss on, as any
+other does whose decision is lost.
+
+**Tests.** `TransactionsAfterLossTest.transactionsThatOutlastALoss…` and `aCommitThatSpansAHole…`, `AbortScanTest.anUnlistedAbortWhoseMarkerIsLost…`.

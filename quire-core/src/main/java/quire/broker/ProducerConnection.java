@@ -19,7 +19,8 @@ public final class ProducerConnection {
     /** Stands for refusals of different batches, which no one retry makes up for. */
     private static final long SEVERAL = Long.MIN_VALUE;
 
-    private final BooleanSupplier hasHungUp;
+    private final long openedNanos;
+private final BooleanSupplier hasHungUp;
 
     /** By partition, the fingerprint of the batch that its client owes. For the engine's thread only. */
     private final Map<Long, Long> refused = new HashMap<>(0);
@@ -28,8 +29,19 @@ public final class ProducerConnection {
     private volatile boolean mustClose;
 
     /** @param hasHungUp any thread may ask it */
-    public ProducerConnection(BooleanSupplier hasHungUp) {
+    public ProducerConnection(long openedNanos, BooleanSupplier hasHungUp) {
+this.openedNanos = openedNanos;
         this.hasHungUp = hasHungUp;
+    }
+
+    /** By {@link Host#elapsedNanos}. */
+    public long openedNanos() {
+        return openedNanos;
+    }
+
+    /** None of its batches is appended from now on. */
+    public void close() {
+        mustClose = true;
     }
 
     /** For a client that sends without waiting for answers, and puts its retries back in order. Others gain nothing by a close. */

@@ -38,7 +38,7 @@ public final class ScriptedTransactions implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds) {
+    public CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds, long connectedNanos) {
         return CompletableFuture.completedFuture(answer);
     }
 

@@ -32,7 +32,7 @@ final class IdempotentProducer {
     private static final class Connection {
         final NodeProcess process;
         final Resends<Long> resends;
-        final ProducerConnection atNode = new ProducerConnection(() -> this.hasHungUp);
+        final ProducerConnection atNode = new ProducerConnection(0, () -> this.hasHungUp);
         boolean hasHungUp;
 
         Connection(NodeProcess process, World world) {

@@ -27,7 +27,7 @@ public final class PlainProducer {
 
     private final class Connection {
         final NodeProcess process;
-        final ProducerConnection atNode = new ProducerConnection(() -> this.hasHungUp);
+        final ProducerConnection atNode = new ProducerConnection(0, () -> this.hasHungUp);
         boolean hasHungUp;
         int unanswered;
 

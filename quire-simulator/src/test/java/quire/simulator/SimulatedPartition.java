@@ -278,6 +278,11 @@ public final class SimulatedPartition {
         return send(node, requireNonNull(node.process()).resends, null, 0, false, content, _ -> {});
     }
 
+    /** On a connection to the leader. */
+    public Attempt produceOn(ProducerConnection connection, Attempt.Content content) {
+        return send(leader(), new Resends<>(() -> 0), connection, 0, false, content, _ -> {});
+    }
+
     /** As the front end passes on a request of kafkajs for several partitions. It stamps each try afresh. */
     public Attempt produceUnableToGoBack(Attempt.Content content) {
         cluster.runUntil(this::isServed, ofSeconds(10));

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.function.BiFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ public final class TransactionalProducer {
         KIP_890
     }
 
-    public static final long CONNECTED_NANOS = 0;
+    
 
     private static final long REQUEST_TIMEOUT = 3 * World.SECOND;
     private static final long PATIENCE = 6 * World.SECOND;
@@ -94,7 +95,7 @@ public final class TransactionalProducer {
     /** Aborts whatever is open. The first call fences every earlier instance. */
     public CompletableFuture<Boolean> init() {
         ProducerSession asker = session;
-        return askCoordinator(desk -> desk.initProducer(asker, timeoutMillis), false, this::goOnWith);
+        return askCoordinator((desk, _) -> desk.initProducer(asker, timeoutMillis), false, this::goOnWith);
     }
 
     public CompletableFuture<Boolean> end(boolean commits) {
@@ -103,7 +104,7 @@ public final class TransactionalProducer {
         ending.wasAskedToCommit |= commits;
         // Under the older protocol, an echo would end the next transaction, on Kafka too.
         boolean endsEpoch = protocol == Protocol.KIP_890;
-        return askCoordinator(desk -> desk.end(asker, commits, endsEpoch, CONNECTED_NANOS), endsEpoch, row -> {
+        return askCoordinator((desk, connectedNanos) -> desk.end(asker, commits, endsEpoch, connectedNanos), endsEpoch, row -> {
             ending.onEndConfirmed(commits);
             goOnWith(row);
         });
@@ -142,7 +143,7 @@ public final class TransactionalProducer {
         ProducerSession asker = session;
         return protocol == Protocol.KIP_890
                 ? CompletableFuture.completedFuture(true)
-                : askCoordinator(desk -> desk.addPartitions(asker, List.of(partition.id())), true, _ -> {});
+                : askCoordinator((desk, connectedNanos) -> desk.addPartitions(asker, List.of(partition.id()), connectedNanos), true, _ -> {});
     }
 
     private CompletableFuture<Verdict> send(SimulatedPartition partition, Attempt.Content content) {
@@ -159,19 +160,19 @@ public final class TransactionalProducer {
         return verdict;
     }
 
-    private CompletableFuture<Boolean> askCoordinator(
-            Function<TransactionDesk, CompletableFuture<TransactionDesk.Answer>> request,
+    /** Each try has a connection of its own. */
+ private CompletableFuture<Boolean> askCoordinator(BiFunction<TransactionDesk, Long, CompletableFuture<TransactionDesk.Answer>> request,
             boolean mayEcho,
             Consumer<TransactionRow> onGranted) {
         List<TransactionRow> grants = new ArrayList<>();
         Supplier<CompletableFuture<Verdict>> attempt = () -> leaderBy(
                                 catalog -> Coordinators.routeOf(catalog, session.transactionalId()))
                         instanceof SimulatedNode node
-                ? request.apply(node.broker().service(TransactionDesk.class)).thenApply(answer -> {
+                ? request.apply(node.broker().service(TransactionDesk.class), node.elapsedNanos()).thenApply(answer -> {
                     world.note(() -> Trace.DETAIL + node + " answers " + answer);
                     Optional.ofNullable(answer.row()).ifPresent(grants::add);
                     return verdictOf(
-                            answer.ruling() == Ruling.GRANTED, answer.ruling().isWorthRetrying());
+                            answer.ruling() == Ruling.GRANTED, answer.ruling().isWorthRetrying() || answer.ruling() == Ruling.OVERTAKEN);
                 })
                 : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
         return persist(attempt, mayEcho).thenApply(isGranted -> {

@@ -1,5 +1,6 @@
 package quire.broker.write;
 
+import quire.broker.ProducerConnection;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class TransactionalWrites {
     /** Returns false if the write's transaction is open in its partition already. Otherwise it has taken the write over. */
     boolean holdUntilOpen(ProducedBatch write, Consumer<ProducedBatch> submitAgain) {
         TransactionGate.Applicant applicant = applicantOf(write);
+        if (olderClientsConnection(write) instanceof ProducerConnection connection) {
+            gate.lateWrites().noteWrite(write.route().partitionId(), applicant.producer(), connection.openedNanos());
+        }
         if (gate.openFor(write.pieceId(), applicant.producer()) != null && !gate.isHolding(applicant, write.route())) {
             return false;
         }
@@ -67,6 +71,22 @@ final class TransactionalWrites {
                 && write.retry().style().reusesSequences()
                 && verdict instanceof Sequencer.Repeat(long baseOffset)
                 && gate.wasAborted(write.pieceId(), write.batch().producerId(), baseOffset);
+    }
+
+    /** For any new batch. If it may belong to an aborted transaction, its connection must close. A client that still wants it sends it again. */
+    void closeIfLate(ProducedBatch write) {
+        if (olderClientsConnection(write) instanceof ProducerConnection connection
+                && gate.lateWrites().mayBeLate(write.route().partitionId(), applicantOf(write).producer(), connection.openedNanos())) {
+            connection.close();
+        }
+    }
+
+    private static @Nullable ProducerConnection olderClientsConnection(ProducedBatch write) {
+        return write.batch().isTransactional()
+                        && write.retry().transaction() instanceof RetryContext.Transaction transaction
+                        && !transaction.addsPartitions()
+                ? write.retry().answeredOn()
+                : null;
     }
 
     /** For any new batch. As in Kafka, a producer can't write outside a transaction that it has open in the partition. */

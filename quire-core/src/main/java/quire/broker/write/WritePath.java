@@ -234,7 +234,8 @@ public final class WritePath {
             write.refuse(Outcome.INVALID_TRANSACTION_STATE, telemetry);
             return;
         }
-        if (!write.isInOrder()) {
+        transactional.closeIfLate(write);
+if (!write.isInOrder()) {
             write.refuse(Outcome.UNAVAILABLE, telemetry);
             return;
         }

@@ -68,7 +68,7 @@ public record TransactionalOffsetApis(Broker broker, Coordinator coordinator, Of
             RequestContext context, AddOffsetsToTxnRequestData request) {
         var producer = new ProducerSession(request.transactionalId(), request.producerId(), request.producerEpoch());
         return broker.service(TransactionDesk.class)
-                .addPartitions(producer, List.of(shardIdOf(request.groupId())))
+                .addPartitions(producer, List.of(shardIdOf(request.groupId())), context.connectedNanos())
                 .thenApply(answer -> new AddOffsetsToTxnResponseData()
                         .setErrorCode(
                                 TransactionErrors.of(answer.ruling(), context).code()));

@@ -135,7 +135,11 @@ public final class InFlightRequest {
                 presence,
                 connection.software,
                 connection.standsIn,
-                connection.openedNanos);
+                connectedNanos());
+    }
+
+    public long connectedNanos() {
+        return connection.openedNanos;
     }
 
     /** Whether its client has asked for the versions on this connection, in another version than this. */

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.broker.ProducerConnection;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -403,21 +404,88 @@ class TransactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the older protocol's transactions share an epoch", withExceptions = AssertionError.class)
     void aLateWriteOfAnOlderClientsAbortedTransactionDoesNotJoinItsNext() {
         TransactionalProducer till = start("till", Protocol.OLDER);
+        ProducerConnection cutOff = connect();
         succeed(till.add(orders));
         Attempt.Content givenUp = till.batch("cancelled", 0);
         succeed(till.end(false));
         succeed(till.add(orders));
 
-        assertThat(orders.produce(givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
+        assertThat(orders.produceOn(cutOff, givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
+
+        orders.produceOn(connect(), till.batch("ordered", 0)).awaitAcknowledged();
+        endAndAwaitMarkers(till, true);
+        assertThat(orders.consumeCommitted()).containsExactly("ordered");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the node that took a commit knows its connection",
-            withExceptions = AssertionError.class)
+    void aLateWriteDoesNotFollowTheNextTransactionsOwnThoughItsSequenceFits() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        ProducerConnection cutOff = connect();
+        Attempt.Content givenUp = till.batch("cancelled", 2);
+        abortAfterOneWrite(till, cutOff);
+        orders.produceOn(connect(), till.batch("ordered", 1)).awaitAcknowledged();
+
+        assertThat(orders.produceOn(cutOff, givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void anOlderClientKeepsItsConnectionThroughAnOrdinaryAbort() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        ProducerConnection connection = connect();
+        abortAfterOneWrite(till, connection);
+
+        assertThat(orders.produceOn(connection, till.batch("ordered", 1)).awaitOutcome()).isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells it from the first write after an ordinary abort", withExceptions = AssertionError.class)
+    void aLateWriteDoesNotOpenTheNextTransactionThoughAnEarlierOneArrived() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        ProducerConnection cutOff = connect();
+        Attempt.Content givenUp = till.batch("cancelled", 1);
+        abortAfterOneWrite(till, cutOff);
+
+        assertThat(orders.produceOn(cutOff, givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
+    }
+
+    private ProducerConnection connect() {
+        cluster.runUntil(orders::isServed, ofSeconds(10));
+        return new ProducerConnection(orders.leader().elapsedNanos(), () -> false);
+    }
+
+    private void abortAfterOneWrite(TransactionalProducer producer, ProducerConnection connection) {
+        succeed(producer.add(orders));
+        orders.produceOn(connection, producer.batch("cancelled", 0)).awaitAcknowledged();
+        succeed(producer.end(false));
+        succeed(producer.add(orders));
+    }
+
+    @Test
+    void aLateCopyOfACommitIsRefusedByACoordinatorThatWasAwayUntilNow() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        Attempt.Content first = till.batch("first", 0);
+        succeed(till.write(orders, "first"));
+        SimulatedNode earlier = till.coordinator();
+        long connectedNanos = earlier.elapsedNanos();
+        earlier.setDuty(NodeInfo.Duty.MAINTENANCE);
+        cluster.runUntil(() -> till.coordinatingJournal().hasLeader() && till.coordinator() != earlier, ofSeconds(10));
+        succeed(till.end(true));
+        succeed(till.write(orders, "half of the second"));
+        earlier.setDuty(NodeInfo.Duty.NORMAL);
+        cluster.runUntil(() -> till.coordinatingJournal().leader() == earlier.id(), ofSeconds(25));
+        cluster.runFor(ofSeconds(1));
+
+        var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
+        var late = earlier.broker().service(TransactionDesk.class).end(sender, true, false, connectedNanos);
+
+        assertThat(cluster.await(late).ruling()).isEqualTo(Ruling.OVERTAKEN);
+        succeed(till.end(true));
+    }
+
+    @Test
+    
     void aLateCopyOfAnOlderClientsCommitIsRefusedThoughAnotherCoordinatorTookItsRepeat() {
         TransactionalProducer till = start("till", Protocol.OLDER);
         Attempt.Content first = till.batch("first", 0);
@@ -426,13 +494,14 @@ class TransactionTest {
         SimulatedNode earlier = till.coordinator();
         earlier.setDuty(NodeInfo.Duty.MAINTENANCE);
         cluster.runUntil(() -> till.coordinatingJournal().hasLeader() && till.coordinator() != earlier, ofSeconds(10));
-        succeed(till.write(orders, "half of the second"));
+        long connectedNanos = till.coordinator().elapsedNanos() - 1;
+succeed(till.write(orders, "half of the second"));
 
         var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
         var late = till.coordinator()
                 .broker()
                 .service(TransactionDesk.class)
-                .end(sender, true, false, TransactionalProducer.CONNECTED_NANOS - 1);
+                .end(sender, true, false, connectedNanos);
 
         assertThat(cluster.await(late).ruling()).isNotEqualTo(Ruling.GRANTED);
     }
@@ -442,12 +511,13 @@ class TransactionTest {
         Attempt.Content first = till.batch("first", 0);
         var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
         succeed(till.write(orders, "first"));
-        succeed(till.end(true));
+        long connectedNanos = till.coordinator().elapsedNanos() - 1;
+succeed(till.end(true));
         succeed(till.write(orders, "half of the second"));
 
         TransactionDesk desk = till.coordinator().broker().service(TransactionDesk.class);
         assertThat(cluster.await(desk.end(
-                                sender, true, protocol == Protocol.KIP_890, TransactionalProducer.CONNECTED_NANOS - 1))
+                                sender, true, protocol == Protocol.KIP_890, connectedNanos))
                         .ruling())
                 .isNotEqualTo(Ruling.GRANTED);
 

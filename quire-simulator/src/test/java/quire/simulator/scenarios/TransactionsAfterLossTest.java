@@ -55,6 +55,30 @@ class TransactionsAfterLossTest extends LossStory {
     }
 
     @Test
+    void aCommitThatSpansAHoleAmongUnlistedAbortsStaysVisible() {
+        TransactionalProducer till = start("till");
+        TransactionalProducer kiosk = start("kiosk");
+        abortOne(kiosk);
+        succeed(kiosk.write(orders, "cancelled"));
+        succeed(till.write(orders, "ordered"));
+        Backup backup = backUp(b);
+        succeed(kiosk.end(false));
+        for (int i = 0; i < 1100; i++) {
+            succeed(kiosk.write(orders, "cancelled too"));
+            abortOne(kiosk);
+        }
+        orders.moveTo(c);
+        succeed(till.write(orders, "paid"));
+        succeed(till.end(true));
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.consumeCommitted()).containsExactly("ordered", "paid");
+
+        goBackTo(backup);
+
+        assertThat(orders.consumeCommitted()).containsExactly("ordered", "paid");
+    }
+
+    @Test
     void aTransactionIsAbortedSoonAfterItsCoordinatorsLoss() {
         TransactionalProducer till = start("till");
         succeed(till.write(orders, "abandoned"));

@@ -50,6 +50,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     private final NodeContext node;
     private final JournalContext journal;
     private final ControlLog log;
+    private final long startedNanos;
     private final IdLimits limits;
     private final DecisionSender sender;
     private final TransactionRules rules = new TransactionRules(this);
@@ -68,6 +69,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
         this.node = node;
         this.journal = journal;
         this.log = log;
+        this.startedNanos = node.elapsedNanos();
         this.limits = new IdLimits(
                 node.cluster().catalog().tenants(),
                 this::table,
@@ -237,6 +239,10 @@ final class ActiveCoordinator implements TransactionRules.Facts {
         }
     }
 
+    Stream<TransactionRow> openTransactions() {
+        return table().open();
+    }
+
     void stop() {
         isStopped = true;
         waits.forEach(wait -> wait.result().complete(false));
@@ -278,5 +284,10 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     @Override
     public int journalEpoch() {
         return journal.row().epoch();
+    }
+
+    @Override
+    public long coordinatesSinceNanos() {
+        return startedNanos;
     }
 }

@@ -58,7 +58,7 @@ public final class CoordinatorService implements TransactionDesk {
 
     @Override
     public JournalPart createPart(JournalContext journal) {
-        return new JournalCoordinator(node, journal);
+        return new JournalCoordinator(node, journal, connections);
     }
 
     @Override
@@ -104,22 +104,27 @@ public final class CoordinatorService implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds) {
-        return serve(
-                producer.transactionalId(),
-                (rules, row) -> rules.enlist(row, producer, Enlistment.IN_ADVANCE, partitionIds));
+    public CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds, long connectedNanos) {
+        return serve(producer.transactionalId(), (rules, row) -> {
+            if (row != null && row.grant().isHeldBy(producer)) {
+                connections.noteUse(producer.producerId(), connectedNanos);
+            }
+            return rules.enlist(row, producer, Enlistment.IN_ADVANCE, partitionIds);
+        });
     }
 
     @Override
     public CompletableFuture<Answer> end(
             ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos) {
         return serve(producer.transactionalId(), (rules, row) -> {
-            boolean mayBeLate = !endsEpoch
-                    && row != null
-                    && row.grant().isHeldBy(producer)
-                    && !connections.note(producer.producerId(), connectedNanos)
-                    && row.isOpen();
-            return mayBeLate ? new NextStep.Rule(Ruling.OVERTAKEN) : rules.end(row, producer, commits, endsEpoch);
+            if (!endsEpoch && row != null && row.grant().isHeldBy(producer)) {
+                if (!connections.mayBeLate(row, connectedNanos, rules.facts().coordinatesSinceNanos())) {
+                    connections.noteUse(producer.producerId(), connectedNanos);
+                } else if (row.isOpen()) {
+                    return new NextStep.Rule(Ruling.OVERTAKEN);
+                }
+            }
+            return rules.end(row, producer, commits, endsEpoch);
         });
     }
 

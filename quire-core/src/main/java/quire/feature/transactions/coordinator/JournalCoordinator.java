@@ -30,12 +30,14 @@ final class JournalCoordinator implements JournalPart {
 
     private final NodeContext node;
     private final JournalContext journal;
+    private final EndingConnections connections;
     private @Nullable ControlLog log;
     private @Nullable ActiveCoordinator active;
 
-    JournalCoordinator(NodeContext node, JournalContext journal) {
+    JournalCoordinator(NodeContext node, JournalContext journal, EndingConnections connections) {
         this.node = node;
         this.journal = journal;
+ this.connections = connections;
     }
 
     static Stream<ActiveCoordinator> allActiveOn(NodeContext node) {
@@ -73,6 +75,7 @@ final class JournalCoordinator implements JournalPart {
         log = null;
         active = null;
         if (ended != null) {
+            ended.openTransactions().forEach(connections::noteLeftOpen);
             ended.stop();
         }
     }

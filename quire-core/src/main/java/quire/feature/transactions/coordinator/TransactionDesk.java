@@ -43,7 +43,7 @@ public interface TransactionDesk extends NodeService {
     CompletableFuture<Answer> initProducer(ProducerSession producer, int timeoutMillis);
 
     /** For the older protocol, in which a producer names its partitions before it writes to them. */
-    CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds);
+    CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds, long connectedNanos);
 
     /**
      * @param endsEpoch true under KIP-890, where the producer goes on with the id and epoch of the answer's grant

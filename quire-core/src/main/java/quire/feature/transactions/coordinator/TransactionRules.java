@@ -37,6 +37,8 @@ record TransactionRules(TransactionRules.Facts facts) {
         long tenantStampOf(String transactionalId);
 
         int journalEpoch();
+
+        long coordinatesSinceNanos();
     }
 
     enum Enlistment {

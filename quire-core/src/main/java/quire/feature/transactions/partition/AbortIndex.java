@@ -19,13 +19,32 @@ import quire.spi.PieceView;
  * never far from their batches, since they are the short ones. Immutable.
  *
  * <p>A scan can't follow a transaction across a gap, in which its marker may have been lost. So once a gap is <b>noted</b>, the aborts
- * that span it stay listed.
+ * that span it stay listed. A gap may also open among aborts that are unlisted already. But it always reaches the edge of a piece, so the
+ * commits that span such an edge are noted, and are never mistaken for those.
  *
  * @param listed in the order of their markers
  */
 record AbortIndex(
-        List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap> notedGaps) {
-    static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE, List.of());
+        List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap> notedGaps, @Since(2) List<NotedCommit> notedCommits) {
+    static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE, List.of(), List.of());
+
+    /** Under 256 KiB, since a row must fit into a handoff. It is more than can be open at one move. */
+    private static final int MOST_NOTED_COMMITS = 8192;
+
+    /** All that its producer wrote in this range has committed. */
+    record NotedCommit(long producerId, long from, long to) {
+        boolean covers(long writer, long offset) {
+            return writer == producerId && from <= offset && offset < to;
+        }
+
+        void write(ByteWriter out) {
+            out.int64(producerId).int64(from).int64(to);
+        }
+
+        static NotedCommit read(ByteReader in) {
+            return new NotedCommit(in.int64(), in.int64(), in.int64());
+        }
+    }
 
     /** @param doubtFrom see {@link #doubtAt} */
     record NotedGap(long start, long doubtFrom) {
@@ -81,7 +100,17 @@ record AbortIndex(
     }
 
     AbortIndex with(Abort latest) {
-        return new AbortIndex(Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted, notedGaps);
+        return new AbortIndex(Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted, notedGaps, notedCommits);
+    }
+
+    AbortIndex noting(NotedCommit commit) {
+        return isKnownCommitted(commit.producerId(), commit.from())
+                ? this
+                : new AbortIndex(listed, unlisted, notedGaps, Stream.concat(notedCommits.stream(), Stream.of(commit)).skip(notedCommits.size() < MOST_NOTED_COMMITS ? 0 : 1).toList());
+    }
+
+    boolean isKnownCommitted(long producerId, long offset) {
+        return notedCommits.stream().anyMatch(commit -> commit.covers(producerId, offset));
     }
 
     /** A transaction that is undecided where a gap starts may be an unlisted abort only if it began at the offset given, or later. */
@@ -108,7 +137,7 @@ record AbortIndex(
                 unlisted,
                 starts.stream()
                         .map(start -> new NotedGap(start, doubtAt(start)))
-                        .toList());
+                        .toList(), notedCommits);
     }
 
     /** Leaves room for another. A full list is halved, so that few aborts pay for sorting it. */
@@ -133,7 +162,7 @@ record AbortIndex(
             wider = wider.with(abort);
         }
         return new AbortIndex(
-                listed.stream().filter(abort -> !dropped.contains(abort)).toList(), wider, notedGaps);
+                listed.stream().filter(abort -> !dropped.contains(abort)).toList(), wider, notedGaps, notedCommits);
     }
 
     /** Without those that lie wholly before an offset. */
@@ -146,14 +175,14 @@ record AbortIndex(
                                 .filter(abort -> abort.markerOffset() >= offset)
                                 .toList(),
                 unlisted.to() > offset ? unlisted : Unlisted.NONE,
-                notedGaps.stream().filter(gap -> gap.start() > offset).toList());
+                notedGaps.stream().filter(gap -> gap.start() > offset).toList(), notedCommits.stream().filter(commit -> commit.to() > offset).toList());
     }
 
     void write(ByteWriter out) {
-        out.structs(listed, Abort::write).struct(unlisted, Unlisted::write).structs(notedGaps, NotedGap::write);
+        out.structs(listed, Abort::write).struct(unlisted, Unlisted::write).structs(notedGaps, NotedGap::write).structs(notedCommits, NotedCommit::write);
     }
 
     static AbortIndex read(ByteReader in) {
-        return new AbortIndex(in.structs(Abort::read), in.struct(Unlisted::read), in.structs(NotedGap::read));
+        return new AbortIndex(in.structs(Abort::read), in.struct(Unlisted::read), in.structs(NotedGap::read), in.structs(NotedCommit::read));
     }
 }

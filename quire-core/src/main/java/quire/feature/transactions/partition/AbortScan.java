@@ -83,7 +83,7 @@ final class AbortScan {
     void skipLostOffsets(long end, AbortIndex index) {
         long doubtFrom = index.doubtAt(position);
         undecided.forEach((producerId, first) -> {
-            if (first >= doubtFrom) {
+            if (first >= doubtFrom && !index.isKnownCommitted(producerId, first)) {
                 found.add(new Abort(producerId, first, position));
             }
         });

@@ -32,12 +32,14 @@ public final class JournalTransactions implements JournalPart {
     private final NodeContext node;
     private final JournalContext journal;
     private final AbortSearches searches;
-    private @Nullable Leader leader;
+    private final LateWrites lateWrites;
+ private @Nullable Leader leader;
 
-    JournalTransactions(NodeContext node, JournalContext journal, AbortSearches searches) {
+    JournalTransactions(NodeContext node, JournalContext journal, AbortSearches searches, LateWrites lateWrites) {
         this.node = node;
         this.journal = journal;
         this.searches = searches;
+this.lateWrites = lateWrites;
     }
 
     /** For a new leader's write path, whose sequencer numbers the markers too. */
@@ -45,7 +47,7 @@ public final class JournalTransactions implements JournalPart {
         var writer = new TransactionWriter(node, journal, log, sequencer);
         var lingering = new LingeringTransactions(
                 node, PartitionTransactions.of(journal.replica().state()), this::carryOut);
-        leader = new Leader(log, writer, new TransactionGate(node, log, writer), lingering);
+        leader = new Leader(log, writer, new TransactionGate(node, log, writer, lateWrites), lingering);
         return leader.gate();
     }
 
@@ -114,7 +116,7 @@ public final class JournalTransactions implements JournalPart {
                 served.add(route);
             }
         }
-        leader.gate().fence(decision);
+        leader.gate().fence(decision, served);
         writer.end(decision, served);
         served.removeIf(route -> writer.endedBy(decision, route) != null);
         return served;

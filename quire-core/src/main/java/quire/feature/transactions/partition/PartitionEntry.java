@@ -39,6 +39,15 @@ public sealed interface PartitionEntry extends FeaturePayload {
         }
     }
 
+    /** Comes before the marker of a commit that began in an earlier piece. */
+    @Since(2)
+    record NoteCommit(long pieceId, long producerId) implements PartitionEntry {
+        @Override
+        public int fieldBytes() {
+            return 2 * Long.BYTES;
+        }
+    }
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("entry of a partition's transactions")
             .add(
                     160,
@@ -55,5 +64,6 @@ public sealed interface PartitionEntry extends FeaturePayload {
                             .list(m.pieceIds(), (id, o) -> o.int64(id))
                             .int32(m.mostListed()),
                     in -> new AbortTransaction(in.int64(), in.list(ByteReader::int64), in.int32()))
-            .add(162, NoteGaps.class, (m, out) -> out.int64(m.pieceId()), in -> new NoteGaps(in.int64()));
+            .add(162, NoteGaps.class, (m, out) -> out.int64(m.pieceId()), in -> new NoteGaps(in.int64()))
+            .add(163, NoteCommit.class, (m, out) -> out.int64(m.pieceId()).int64(m.producerId()), in -> new NoteCommit(in.int64(), in.int64()));
 }

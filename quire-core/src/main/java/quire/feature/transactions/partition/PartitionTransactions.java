@@ -104,6 +104,11 @@ public final class PartitionTransactions implements JournalStateMachine {
                                     row(pieceId).open(), row(pieceId).aborts().notingGapsOf(piece)));
                 }
             }
+            case PartitionEntry.NoteCommit(long pieceId, long producerId) -> {
+                if (row(pieceId).openOf(producerId) instanceof OpenTransaction open) {
+                    put(pieceId, row(pieceId).notingCommit(open, journal.nextOffset(pieceId)));
+                }
+            }
             case Payload.SealPieces(var pieceIds) -> pieceIds.forEach(pieceId -> put(pieceId, row(pieceId)));
             default -> {}
         }

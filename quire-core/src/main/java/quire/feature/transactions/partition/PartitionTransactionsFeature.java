@@ -11,7 +11,8 @@ public final class PartitionTransactionsFeature implements Feature {
     @Override
     public NodeService start(NodeContext node) {
         var searches = new AbortSearches(node.engine());
-        return new NodeService() {
+        var lateWrites = new LateWrites();
+ return new NodeService() {
             @Override
             public void tick() {
                 searches.tick();
@@ -19,7 +20,7 @@ public final class PartitionTransactionsFeature implements Feature {
 
             @Override
             public JournalPart createPart(JournalContext journal) {
-                return new JournalTransactions(node, journal, searches);
+                return new JournalTransactions(node, journal, searches, lateWrites);
             }
         };
     }

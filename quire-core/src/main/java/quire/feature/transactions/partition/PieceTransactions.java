@@ -40,6 +40,10 @@ record PieceTransactions(List<OpenTransaction> open, AbortIndex aborts) {
         return new PieceTransactions(open, aborts.listingFewerThan(mostListed)).with(doomed.aborting());
     }
 
+    PieceTransactions notingCommit(OpenTransaction decided, long endOffset) {
+        return new PieceTransactions(open, aborts.noting(new AbortIndex.NotedCommit(decided.producerId(), decided.firstOffset(), endOffset)));
+    }
+
     PieceTransactions ending(OpenTransaction ended, long markerOffset) {
         return new PieceTransactions(
                 othersThan(ended).toList(),

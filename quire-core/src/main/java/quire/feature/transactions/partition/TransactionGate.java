@@ -61,14 +61,20 @@ public final class TransactionGate {
     private final NodeContext node;
     private final ControlLog log;
     private final TransactionWriter writer;
+private final LateWrites lateWrites;
     private final Map<Lane, List<HeldWrite>> held = new LinkedHashMap<>();
     private final SequencedMap<Applicant, List<Route>> unasked = new LinkedHashMap<>();
     private final Map<Long, List<Question>> askedByProducer = new HashMap<>();
 
-    TransactionGate(NodeContext node, ControlLog log, TransactionWriter writer) {
+    TransactionGate(NodeContext node, ControlLog log, TransactionWriter writer, LateWrites lateWrites) {
         this.node = node;
         this.log = log;
         this.writer = writer;
+ this.lateWrites = lateWrites;
+    }
+
+    public LateWrites lateWrites() {
+        return lateWrites;
     }
 
     /** The transaction that the producer's batch would now be part of, or null if it must be {@linkplain #hold held}. */
@@ -164,7 +170,12 @@ public final class TransactionGate {
         }
     }
 
-    void fence(Decision decision) {
+    /** Before its markers are appended to these partitions. */
+    void fence(Decision decision, List<Route> routes) {
+        if (!decision.commits()) {
+            routes.forEach(route -> lateWrites.noteAbort(
+                    route.partitionId(), decision, hasOpen(route.pieceId(), decision.producerId()), node.elapsedNanos()));
+        }
         for (Question question : askedByProducer.getOrDefault(decision.producerId(), List.of())) {
             question.fencedSerial = Math.max(question.fencedSerial, decision.serial());
         }

@@ -139,7 +139,9 @@ final class TransactionWriter {
                                         ? decision.markerEpoch()
                                         : open.producer().epoch(),
                                 commits));
-                if (!commits) {
+                if (commits) {
+                    noteCommit(route.pieceId(), open);
+                } else {
                     aborting.add(route.pieceId());
                 }
             }
@@ -152,6 +154,14 @@ final class TransactionWriter {
                 new Key(route.pieceId(), marker.producerId()),
                 null,
                 sequencer.place(marker, route.pieceId(), route.clientEpoch(state.epoch()))));
+    }
+
+    private void noteCommit(long pieceId, OpenTransaction open) {
+        if (state.partition(pieceId) instanceof PieceView piece
+                && Math.max(open.firstOffset(), piece.firstUncleanedOffset()) < piece.startOffset()
+                && node.cluster().versions().allows(2)) {
+            log.appendControl(new PartitionEntry.NoteCommit(pieceId, open.producerId()));
+        }
     }
 
     private void noteGaps(long pieceId) {

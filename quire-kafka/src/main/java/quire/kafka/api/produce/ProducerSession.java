@@ -73,7 +73,7 @@ final class ProducerSession {
 
     ProducerConnection connectionFor(InFlightRequest exchange, ClientProfile client) {
         if (connection == null) {
-            connection = new ProducerConnection(exchange.hangUp());
+            connection = new ProducerConnection(exchange.connectedNanos(), exchange.hangUp());
         }
         if (client.regainsOrderOnNewConnection(overlaps)) {
             connection.keepOrder();
