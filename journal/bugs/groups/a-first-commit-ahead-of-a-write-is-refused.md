@@ -1,5 +1,5 @@
 # A first commit is refused if a write follows it
-<!-- index: Consumer groups and queues | open: a shard that loaded during a connection's silence doubts its commit -->
+<!-- index: Consumer groups and queues | a shard that loaded during a connection's silence doubted its commit -->
 
 **Found by** an independent test, by hand.
 
@@ -10,6 +10,10 @@ Later commits succeeded. Kafka refused none.
 the shard's recent writers, but only if the shard was loaded before the silence began. Otherwise it waits for a hang-up to show, and `Connection.mayHideHangUp` says that one could be
 stuck behind 4 KiB of unread writes.
 
-**Open.** No fix has been tried. The doubt is needed after a failover, when another node may have taken commits. It isn't needed for a shard that nobody has written to.
+**Fix.** A shard that nobody had written to when it loaded has seen every commit. `RecentWriters` also counted its own start as a forgotten write, which in a new cluster comes after
+the connection's. It no longer does.
 
-**Test.** `QuietConnectionTest.aGroupsFirstCommitIsMade…` is expected to fail. It passes if the shard loads before the silence.
+**Left.** After a failover the doubt stays, with a retriable error. The stored offsets' times could show that nobody wrote during the silence, but not that nobody deleted an offset, or repeated one
+to take a held-up commit back. Neither leaves a record, so that was not built.
+
+**Tests.** `QuietConnectionTest.aGroupsFirstCommitIsMade…`, both.

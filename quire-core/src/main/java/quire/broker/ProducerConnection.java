@@ -20,7 +20,7 @@ public final class ProducerConnection {
     private static final long SEVERAL = Long.MIN_VALUE;
 
     private final long openedNanos;
-private final BooleanSupplier hasHungUp;
+    private final BooleanSupplier hasHungUp;
 
     /** By partition, the fingerprint of the batch that its client owes. For the engine's thread only. */
     private final Map<Long, Long> refused = new HashMap<>(0);
@@ -30,7 +30,7 @@ private final BooleanSupplier hasHungUp;
 
     /** @param hasHungUp any thread may ask it */
     public ProducerConnection(long openedNanos, BooleanSupplier hasHungUp) {
-this.openedNanos = openedNanos;
+        this.openedNanos = openedNanos;
         this.hasHungUp = hasHungUp;
     }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.transactions.protocol.Decision;
 import quire.kafka.ScriptedTransactions;
 
 /** Groups go by their journal's time, which these tests move by hand while the wall clock runs on as it likes. */
@@ -107,9 +107,6 @@ class GroupTimeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The library's expiry knows nothing of pending offsets",
-            withExceptions = AssertionError.class)
     void anOffsetDoesNotExpireWhileATransactionHasACommitPendingForIt() {
         groups.commit(5);
         pass(Duration.ofDays(7).plusMinutes(59));
@@ -119,6 +116,24 @@ class GroupTimeTest {
         awaitExpiryCheck();
 
         assertThat(groups.committedOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void aTransactionCommitsItsOffsetThoughTheStoredOneFellDueMeanwhile() {
+        groups.commit(5);
+        commitInATransaction(9);
+        pass(Duration.ofDays(4));
+        commitInATransaction(10);
+        pass(Duration.ofDays(4));
+        awaitExpiryCheck();
+
+        groups.broker
+                .transactions
+                .host()
+                .end(groups.shard(), TransactionalOffsetsTest.ID, new Decision(1, 0, 1, true))
+                .join();
+
+        assertThat(groups.committedOffset()).isEqualTo(10);
     }
 
     private void commitInATransaction(long offset) {

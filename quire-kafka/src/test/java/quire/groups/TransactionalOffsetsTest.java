@@ -5,7 +5,6 @@ import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.eventually;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -47,7 +46,7 @@ import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
 
 class TransactionalOffsetsTest {
-    private static final String ID = "acme.payments";
+    static final String ID = "acme.payments";
     private static final long UNSTABLE = -2;
 
     private final GroupsFixture groups = GroupsFixture.inUse();
@@ -224,26 +223,6 @@ class TransactionalOffsetsTest {
         broker.transactions.decision = new Decision(1, 0, 1, false);
 
         eventually(this::stableOffset, offset -> offset == 5);
-    }
-
-    @Test
-    void expiryOfTheStoredOffsetLeavesAPendingOneAlone() {
-        try (GroupsFixture expiring = GroupsFixture.inUse(Duration.ofMillis(20))) {
-            expiring.commit(5);
-            expiring.ask(request(GROUP, 1, 9), 5);
-            expiring.broker.setJournalMillis(Duration.ofDays(4).toMillis());
-            expiring.ask(request(GROUP, 1, 10), 5);
-            expiring.broker.setJournalMillis(Duration.ofDays(8).toMillis());
-            eventually(expiring::committedOffset, offset -> offset == -1);
-
-            expiring.broker
-                    .transactions
-                    .host()
-                    .end(expiring.shard(), ID, new Decision(1, 0, 1, true))
-                    .join();
-
-            assertThat(expiring.committedOffset()).isEqualTo(10);
-        }
     }
 
     @Test

@@ -6,8 +6,13 @@ import static quire.groups.GroupsFixture.TOPIC;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
@@ -18,6 +23,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member of the consumer protocol joins a classic group whose members have yet to agree on an assignor. */
 class UpgradeDuringRebalanceTest {
@@ -86,6 +93,38 @@ class UpgradeDuringRebalanceTest {
                 .isEqualTo(Errors.NONE);
 
         assertThat(sync(joined.memberId(), joined)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    /** As when the topic has been made again, with fewer partitions. */
+    @ParameterizedTest
+    @CsvSource({"uniform, false", "uniform, true", "range, false", "range, true"})
+    void aClassicAssignmentOfPartitionsThatDoNotExistDoesNotStopTheUpgrade(String assignor, boolean differs) {
+        String other = groups.broker.createTopic(TOPIC + "2", 1).name();
+        var joined = join(GROUP, newMemberId(GROUP), "range").join();
+        var stale = new Assignment(IntStream.of(7, 5, -1)
+                .mapToObj(index -> new TopicPartition(TOPIC, index))
+                .toList());
+        var sync = new SyncGroupRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId())
+                .setAssignments(List.of(new SyncGroupRequestData.SyncGroupRequestAssignment()
+                        .setMemberId(joined.memberId())
+                        .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(stale)))));
+        assertThat(groups.<SyncGroupResponseData>ask(sync, 3).errorCode()).isZero();
+
+        Errors error = requests.heartbeat(GroupRequests.joining(GROUP, "modern")
+                .setServerAssignor(assignor)
+                .setSubscribedTopicNames(differs ? List.of(TOPIC, other) : List.of(TOPIC)));
+
+        assertThat(error).isEqualTo(Errors.NONE);
+        ConsumerGroupDescribeResponseData described =
+                groups.ask(new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP)), 0);
+        assertThat(described.groups().getFirst().members().stream()
+                        .flatMap(member -> member.targetAssignment().topicPartitions().stream())
+                        .filter(topic -> topic.topicName().equals(TOPIC))
+                        .flatMap(topic -> topic.partitions().stream()))
+                .containsExactlyInAnyOrder(0, 1, 2, 3);
     }
 
     /** The static member would rather have another. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import quire.model.metadata.Quota;
@@ -19,12 +20,17 @@ class PatternRightsTest {
         private final RawClient client;
         private final ConsumerGroupHeartbeatRequestData heartbeat;
         int topics;
+        Errors error = Errors.NONE;
 
         Member(RawClient client, String pattern) {
+            this(client, "reports", pattern, pattern);
+        }
+
+        Member(RawClient client, String group, String id, String pattern) {
             this.client = client;
             heartbeat = new ConsumerGroupHeartbeatRequestData()
-                    .setGroupId("reports")
-                    .setMemberId(pattern)
+                    .setGroupId(group)
+                    .setMemberId(id)
                     .setRebalanceTimeoutMs(60_000)
                     .setTopicPartitions(List.of())
                     .setSubscribedTopicRegex(pattern);
@@ -33,12 +39,59 @@ class PatternRightsTest {
         /** Returns whether it has any topic. */
         boolean beat() {
             var reply = client.call(heartbeat, ConsumerGroupHeartbeatResponseData.class);
+            error = Errors.forCode(reply.errorCode());
             heartbeat.setMemberEpoch(reply.memberEpoch());
             topics = reply.assignment() == null
                     ? topics
                     : reply.assignment().topicPartitions().size();
             return topics > 0;
         }
+    }
+
+    @Test
+    void anOperatorWithTheSamePatternDoesNotWidenATenants() throws IOException {
+        try (var node = withTwoTenantsTopics();
+                RawClient tenantsClient = node.connectAs("acme");
+                RawClient operatorsClient = node.connectAs("operator")) {
+            var tenant = new Member(tenantsClient, "acme.reports", "tenant", ".*sales");
+            var sharing = new Member(operatorsClient, "acme.reports", "sharing", ".*sales");
+            var other = new Member(operatorsClient, "acme.reports", "other", "shop.news");
+            TestServer.await("the tenant's pattern is matched", tenant::beat);
+
+            sharing.beat();
+            TestServer.await("the patterns are matched again", other::beat);
+
+            sharing.beat();
+            tenant.beat();
+            assertThat(sharing.topics + tenant.topics).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aTenantCannotShareAnOperatorsMatchesOfOtherTenantsTopics() throws IOException {
+        try (var node = withTwoTenantsTopics();
+                RawClient tenantsClient = node.connectAs("acme");
+                RawClient operatorsClient = node.connectAs("operator")) {
+            var operator = new Member(operatorsClient, "acme.reports", "operator", ".*sales");
+            TestServer.await("the operator's pattern is matched", operator::beat);
+            assertThat(operator.topics).isEqualTo(2);
+            var tenant = new Member(tenantsClient, "acme.reports", "tenant", ".*sales");
+
+            tenant.beat();
+
+            assertThat(tenant.error).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        }
+    }
+
+    private static SecureServer withTwoTenantsTopics() throws IOException {
+        var node = new SecureServer();
+        List.of("acme.sales", "shop.sales", "shop.news").forEach(name -> node.broker.createTopic(name, 1));
+        node.setQuotas("acme", Map.of(Quota.REQUESTS, Quota.UNLIMITED));
+        try (RawClient client = node.connectAs("acme")) {
+            assertThat(SecureServer.commit(client, "acme.reports", node.broker.createTopic("acme.other", 1)))
+                    .isEmpty();
+        }
+        return node;
     }
 
     @Test

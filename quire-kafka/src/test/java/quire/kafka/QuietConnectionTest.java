@@ -11,7 +11,6 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Topic;
 
 /** The real coordinator behind a real connection. A commit ends a silence, and writes behind it could hide a hang-up. */
@@ -49,9 +48,6 @@ class QuietConnectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shard that has just loaded can't tell who committed during the silence",
-            withExceptions = AssertionError.class)
     void aGroupsFirstCommitIsMadeThoughItsShardLoadedDuringTheSilence() throws InterruptedException {
         quiet.ping();
         loadShard();
@@ -59,8 +55,20 @@ class QuietConnectionTest {
         assertThat(commitAheadOfWritesAfterASilence()).isEmpty();
     }
 
+    @Test
+    void aGroupsFirstCommitIsMadeThoughItIsTheFirstRequestToItsShard() throws InterruptedException {
+        quiet.ping();
+        loadShard(GROUP + "-other");
+
+        assertThat(commitAheadOfWritesAfterASilence()).isEmpty();
+    }
+
     private void loadShard() {
-        var target = Trespasses.Target.of(orders, GROUP);
+        loadShard(GROUP);
+    }
+
+    private void loadShard(String group) {
+        var target = Trespasses.Target.of(orders, group);
         other.call(Trespasses.request(ApiKeys.FIND_COORDINATOR, target, 4), ApiMessage.class);
         TestServer.await(
                 "the group has a coordinator",

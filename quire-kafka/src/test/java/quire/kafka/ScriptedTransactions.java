@@ -38,7 +38,8 @@ public final class ScriptedTransactions implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds, long connectedNanos) {
+    public CompletableFuture<Answer> addPartitions(
+            ProducerSession producer, List<Long> partitionIds, long connectedNanos) {
         return CompletableFuture.completedFuture(answer);
     }
 

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import java.util.function.BiFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,8 +36,6 @@ public final class TransactionalProducer {
         /** A batch adds its partition, and each transaction has an epoch of its own. */
         KIP_890
     }
-
-    
 
     private static final long REQUEST_TIMEOUT = 3 * World.SECOND;
     private static final long PATIENCE = 6 * World.SECOND;
@@ -104,10 +102,11 @@ public final class TransactionalProducer {
         ending.wasAskedToCommit |= commits;
         // Under the older protocol, an echo would end the next transaction, on Kafka too.
         boolean endsEpoch = protocol == Protocol.KIP_890;
-        return askCoordinator((desk, connectedNanos) -> desk.end(asker, commits, endsEpoch, connectedNanos), endsEpoch, row -> {
-            ending.onEndConfirmed(commits);
-            goOnWith(row);
-        });
+        return askCoordinator(
+                (desk, connectedNanos) -> desk.end(asker, commits, endsEpoch, connectedNanos), endsEpoch, row -> {
+                    ending.onEndConfirmed(commits);
+                    goOnWith(row);
+                });
     }
 
     private void goOnWith(TransactionRow row) {
@@ -143,7 +142,10 @@ public final class TransactionalProducer {
         ProducerSession asker = session;
         return protocol == Protocol.KIP_890
                 ? CompletableFuture.completedFuture(true)
-                : askCoordinator((desk, connectedNanos) -> desk.addPartitions(asker, List.of(partition.id()), connectedNanos), true, _ -> {});
+                : askCoordinator(
+                        (desk, connectedNanos) -> desk.addPartitions(asker, List.of(partition.id()), connectedNanos),
+                        true,
+                        _ -> {});
     }
 
     private CompletableFuture<Verdict> send(SimulatedPartition partition, Attempt.Content content) {
@@ -161,20 +163,23 @@ public final class TransactionalProducer {
     }
 
     /** Each try has a connection of its own. */
- private CompletableFuture<Boolean> askCoordinator(BiFunction<TransactionDesk, Long, CompletableFuture<TransactionDesk.Answer>> request,
+    private CompletableFuture<Boolean> askCoordinator(
+            BiFunction<TransactionDesk, Long, CompletableFuture<TransactionDesk.Answer>> request,
             boolean mayEcho,
             Consumer<TransactionRow> onGranted) {
         List<TransactionRow> grants = new ArrayList<>();
-        Supplier<CompletableFuture<Verdict>> attempt = () -> leaderBy(
-                                catalog -> Coordinators.routeOf(catalog, session.transactionalId()))
-                        instanceof SimulatedNode node
-                ? request.apply(node.broker().service(TransactionDesk.class), node.elapsedNanos()).thenApply(answer -> {
-                    world.note(() -> Trace.DETAIL + node + " answers " + answer);
-                    Optional.ofNullable(answer.row()).ifPresent(grants::add);
-                    return verdictOf(
-                            answer.ruling() == Ruling.GRANTED, answer.ruling().isWorthRetrying() || answer.ruling() == Ruling.OVERTAKEN);
-                })
-                : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
+        Supplier<CompletableFuture<Verdict>> attempt =
+                () -> leaderBy(catalog -> Coordinators.routeOf(catalog, session.transactionalId()))
+                                instanceof SimulatedNode node
+                        ? request.apply(node.broker().service(TransactionDesk.class), node.elapsedNanos())
+                                .thenApply(answer -> {
+                                    world.note(() -> Trace.DETAIL + node + " answers " + answer);
+                                    Optional.ofNullable(answer.row()).ifPresent(grants::add);
+                                    return verdictOf(
+                                            answer.ruling() == Ruling.GRANTED,
+                                            answer.ruling().isWorthRetrying() || answer.ruling() == Ruling.OVERTAKEN);
+                                })
+                        : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
         return persist(attempt, mayEcho).thenApply(isGranted -> {
             if (isGranted) {
                 onGranted.accept(grants.getLast());

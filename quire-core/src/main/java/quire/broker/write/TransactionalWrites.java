@@ -1,10 +1,10 @@
 package quire.broker.write;
 
-import quire.broker.ProducerConnection;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
+import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.broker.status.Telemetry;
 import quire.feature.producers.Sequencer;
@@ -76,7 +76,9 @@ final class TransactionalWrites {
     /** For any new batch. If it may belong to an aborted transaction, its connection must close. A client that still wants it sends it again. */
     void closeIfLate(ProducedBatch write) {
         if (olderClientsConnection(write) instanceof ProducerConnection connection
-                && gate.lateWrites().mayBeLate(write.route().partitionId(), applicantOf(write).producer(), connection.openedNanos())) {
+                && gate.lateWrites()
+                        .mayBeLate(
+                                write.route().partitionId(), applicantOf(write).producer(), connection.openedNanos())) {
             connection.close();
         }
     }

@@ -235,7 +235,7 @@ public final class WritePath {
             return;
         }
         transactional.closeIfLate(write);
-if (!write.isInOrder()) {
+        if (!write.isInOrder()) {
             write.refuse(Outcome.UNAVAILABLE, telemetry);
             return;
         }

@@ -61,12 +61,20 @@ public record EmbeddedGroupCoordinator(
         RecentWriters writers) {
     private static final ListenerName LISTENER = new ListenerName("CLIENTS");
     private static final Map<String, Object> SETTINGS = Map.of(
-            GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG, GroupDefaults.INITIAL_REBALANCE_DELAY_MILLIS,
-            CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG, GroupDefaults.OFFLOADS_ASSIGNOR,
-            CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG, GroupDefaults.ASSIGNMENT_INTERVAL_MILLIS,
-            CONSUMER_GROUP_SESSION_TIMEOUT_MS_CONFIG, GroupDefaults.SESSION_TIMEOUT_MILLIS,
-            CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.HEARTBEAT_MILLIS,
-            CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.HEARTBEAT_MILLIS);
+            GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNORS_CONFIG,
+            CheckedUniformAssignor.class.getName() + ",range",
+            GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG,
+            GroupDefaults.INITIAL_REBALANCE_DELAY_MILLIS,
+            CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG,
+            GroupDefaults.OFFLOADS_ASSIGNOR,
+            CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG,
+            GroupDefaults.ASSIGNMENT_INTERVAL_MILLIS,
+            CONSUMER_GROUP_SESSION_TIMEOUT_MS_CONFIG,
+            GroupDefaults.SESSION_TIMEOUT_MILLIS,
+            CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG,
+            GroupDefaults.HEARTBEAT_MILLIS,
+            CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG,
+            GroupDefaults.HEARTBEAT_MILLIS);
 
     private static final Map<String, Object> SHARE_SETTINGS = Map.of(
             GroupCoordinatorConfig.SHARE_GROUP_ASSIGNORS_CONFIG, QueueAssignor.class.getName(),

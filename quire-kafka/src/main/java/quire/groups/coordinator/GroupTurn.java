@@ -87,7 +87,7 @@ public final class GroupTurn {
 
     public void admitHeartbeat(ConsumerGroupHeartbeatRequestData request) {
         admission().heartbeat(caller, request);
-        shard.patterns.noteHeartbeat(request, caller);
+        shard.patterns.admitHeartbeat(request, caller);
     }
 
     boolean hasJoined() {
@@ -171,8 +171,7 @@ public final class GroupTurn {
         if (!(context.presence() instanceof Doubt doubt)) {
             return context.presence();
         }
-        // Before the shard was loaded, another node may have taken commits.
-        if (shard.loadedNanos - doubt.silentFromNanos() < 0
+        if (shard.hasSeenAllCommitsSince(doubt.silentFromNanos())
                 && !library.writers().mayUndo(context.client(), commit, doubt.silentFromNanos())) {
             return doubt.socket();
         }

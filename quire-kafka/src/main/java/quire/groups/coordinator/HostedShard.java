@@ -55,8 +55,9 @@ final class HostedShard implements GroupWork {
     final PatternTasks patterns;
     final LostQueues lostQueues = new LostQueues();
     final QueueChanges queueChanges = new QueueChanges();
-    final long loadedNanos = System.nanoTime();
 
+    private final long loadedNanos = System.nanoTime();
+    private final boolean wasUnwritten;
     private final EmbeddedGroupCoordinator library;
     private final FairScheduler scheduler;
     private final GroupMemory memory;
@@ -80,6 +81,7 @@ final class HostedShard implements GroupWork {
             OffsetRemovals removals) {
         this.partition = new TopicPartition(Topic.GROUPS, number);
         this.log = log;
+        this.wasUnwritten = log.nextOffset() == 0;
         this.library = library;
         this.scheduler = library.scheduler();
         this.memory = memory;
@@ -136,6 +138,11 @@ final class HostedShard implements GroupWork {
     /** Any thread. */
     boolean isActive() {
         return isOpen && !closed;
+    }
+
+    /** Before this loading another node may have taken some, unless nobody had ever written to the shard. */
+    boolean hasSeenAllCommitsSince(long nanos) {
+        return wasUnwritten || loadedNanos - nanos < 0;
     }
 
     /** Null between the turns of requests. */
@@ -261,6 +268,11 @@ final class HostedShard implements GroupWork {
                     onFailure.run();
                     return null;
                 }));
+    }
+
+    @Override
+    public List<CoordinatorRecord> vetExpiry(List<CoordinatorRecord> tombstones) {
+        return transactions.withoutPending(tombstones);
     }
 
     private CompletableFuture<Void> write(

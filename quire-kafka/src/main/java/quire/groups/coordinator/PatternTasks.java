@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -31,10 +32,10 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     private final PatternMatcher matcher;
     private final Catalog catalog;
     private final Set<String> scheduled = new HashSet<>();
+    private final Set<String> matchedForOperators = new HashSet<>();
     private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
-    /** For each group and pattern, who last sent a heartbeat with it. */
-    private final Map<String, Map<String, Caller>> subscribersByGroup = new HashMap<>();
+    private final Map<String, PatternSubscribers> subscribersByGroup = new HashMap<>();
 
     private record View(Caller caller, Namespace style) {}
 
@@ -44,38 +45,53 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
         this.catalog = catalog;
     }
 
-    void noteHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
+    /** Throws if the member would come to share matches that only an operator may have. */
+    void admitHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
         if (!(shard.group(request.groupId()) instanceof ConsumerGroup group)
                 || group.members().isEmpty()) {
             return;
         }
-        String pattern = request.subscribedTopicRegex() == null
-                        && group.members().get(request.memberId()) instanceof ConsumerGroupMember member
+        String former = group.members().get(request.memberId()) instanceof ConsumerGroupMember member
                 ? member.subscribedTopicRegex()
-                : request.subscribedTopicRegex();
-        if (pattern != null && !pattern.isEmpty()) {
-            Map<String, Caller> subscribers =
-                    subscribersByGroup.computeIfAbsent(request.groupId(), _ -> new HashMap<>(2));
-            subscribers.keySet().retainAll(group.subscribedRegularExpressions().keySet());
-            subscribers.put(pattern, caller);
+                : null;
+        String pattern = request.subscribedTopicRegex() == null ? former : request.subscribedTopicRegex();
+        if (pattern == null || pattern.isEmpty()) {
+            return;
         }
+        if (!pattern.equals(former) && request.memberEpoch() >= 0 && !caller.isUnrestricted()) {
+            if (!group.resolvedRegularExpression(pattern).orElse(ResolvedRegularExpression.EMPTY).topics().stream()
+                    .allMatch(caller::mayName)) {
+                throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
+                        "An operator's member of this group has the same pattern.");
+            }
+            if (matchedForOperators.contains(group.groupId())) {
+                // The match that is under way may be too wide for it. The library asks again.
+                wanted.remove(group.groupId());
+            }
+        }
+        subscribersOf(group).note(group, request.memberId(), pattern, caller);
+    }
+
+    private PatternSubscribers subscribersOf(ConsumerGroup group) {
+        return subscribersByGroup.computeIfAbsent(group.groupId(), _ -> new PatternSubscribers());
     }
 
     @Override
     public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
         GroupTurn turn = Objects.requireNonNull(shard.turn());
         String groupId = turn.groupId();
-        Map<String, Caller> subscribers = Map.copyOf(subscribersByGroup.getOrDefault(groupId, Map.of()));
-        // After a failover it waits to hear from each pattern's member. The library asks again at a later heartbeat.
-        boolean knowsAll = !(shard.group(groupId) instanceof ConsumerGroup group)
-                || subscribers
-                        .keySet()
-                        .containsAll(group.resolvedRegularExpressions().keySet());
-        if (!knowsAll || !scheduled.add(key)) {
+        Map<String, Caller> subscribers = shard.group(groupId) instanceof ConsumerGroup group
+                ? subscribersOf(group).in(group)
+                : Map.of();
+        // After a failover it waits to hear from each pattern's members. The library asks again at a later heartbeat.
+        if (subscribers == null || !scheduled.add(key)) {
             return false;
         }
         Caller caller = turn.caller();
         wanted.add(groupId);
+        if (caller.isUnrestricted() || subscribers.values().stream().anyMatch(Caller::isUnrestricted)) {
+            matchedForOperators.add(groupId);
+        }
         match(task, groupId, caller, caller.namespace())
                 .thenCompose(matches -> matchAsOthersSee(matches, task, groupId, caller, subscribers))
                 .<R>thenApply(PatternTasks::asResult)
@@ -140,10 +156,12 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     /** Stops matching for a group that has lost its members. */
     void abandon(String groupId) {
         subscribersByGroup.remove(groupId);
+        matchedForOperators.remove(groupId);
         wanted.remove(groupId);
     }
 
     private boolean isStillWanted(String key, String groupId) {
+        matchedForOperators.remove(groupId);
         boolean wasScheduled = scheduled.remove(key);
         return wanted.remove(groupId) && wasScheduled;
     }

@@ -27,7 +27,7 @@ final class RecentWriters {
     private record Write(@Nullable InetSocketAddress connection, long nanos) {}
 
     private final Long2ObjectLinkedOpenHashMap<Write> oldestFirst = new Long2ObjectLinkedOpenHashMap<>();
-    private Write lastForgotten = new Write(null, System.nanoTime());
+    private @Nullable Write lastForgotten;
 
     /** Even if it repeats the stored offsets, since that may be its client's way of taking back a held-up commit. */
     synchronized void noteCommit(InetSocketAddress connection, OffsetCommitRequestData commit) {
@@ -65,7 +65,7 @@ final class RecentWriters {
 
     private boolean wasOthers(long subject, InetSocketAddress connection, long afterNanos) {
         Write last = oldestFirst.getOrDefault(subject, lastForgotten);
-        return last.nanos - afterNanos >= 0 && !connection.equals(last.connection);
+        return last != null && last.nanos - afterNanos >= 0 && !connection.equals(last.connection);
     }
 
     private void note(long subject, Write write) {

@@ -159,6 +159,15 @@ final class ShardTransactions {
         return tombstones;
     }
 
+    /** What the library's expiry may remove. An offset that a transaction would replace must be there if that aborts, and so must its group. */
+    List<CoordinatorRecord> withoutPending(List<CoordinatorRecord> expired) {
+        return expired.stream()
+                .filter(tombstone -> tombstone.key() instanceof OffsetCommitKey partition
+                        ? pending.of(partition).findAny().isEmpty()
+                        : !hasAnyIn(RecordKeys.groupOf(RecordFormat.keyOf(tombstone))))
+                .toList();
+    }
+
     void forgetTenant(String tenant) {
         var _ = log.appendBesideLibrary(pending.remove(pending.all()
                 .filter(offset -> Topic.tenantOf(offset.key().group()).equals(tenant))

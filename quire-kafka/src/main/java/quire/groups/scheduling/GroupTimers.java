@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.GroupCoordinatorServices;
 import org.apache.kafka.server.util.timer.Timer;
 import org.apache.kafka.server.util.timer.TimerTask;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +160,10 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
             }
             charge(-1);
             fired = true;
-            return operation.generateRecords();
+            var result = operation.generateRecords();
+            return key.equals(GroupCoordinatorServices.EXPIRY_TIMER)
+                    ? new CoordinatorResult<>(work.vetExpiry(result.records()), result.isAtomic())
+                    : result;
         }
 
         private void retry() {

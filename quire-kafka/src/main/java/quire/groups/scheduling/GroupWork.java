@@ -1,5 +1,6 @@
 package quire.groups.scheduling;
 
+import java.util.List;
 import java.util.function.Supplier;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -18,4 +19,7 @@ public interface GroupWork {
             @Nullable String groupId,
             Supplier<CoordinatorResult<Void, CoordinatorRecord>> operation,
             Runnable onFailure);
+
+    /** Of the tombstones of the library's expiry, those that are to be written. On the scheduler's thread. */
+    List<CoordinatorRecord> vetExpiry(List<CoordinatorRecord> tombstones);
 }

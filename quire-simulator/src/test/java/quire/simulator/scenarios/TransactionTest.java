@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.broker.ProducerConnection;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.broker.ProducerConnection;
 import quire.feature.transactions.coordinator.TransactionDesk;
 import quire.feature.transactions.protocol.ProducerSession;
 import quire.feature.transactions.protocol.Ruling;
@@ -436,11 +436,14 @@ class TransactionTest {
         ProducerConnection connection = connect();
         abortAfterOneWrite(till, connection);
 
-        assertThat(orders.produceOn(connection, till.batch("ordered", 1)).awaitOutcome()).isEqualTo(Outcome.OK);
+        assertThat(orders.produceOn(connection, till.batch("ordered", 1)).awaitOutcome())
+                .isEqualTo(Outcome.OK);
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells it from the first write after an ordinary abort", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "nothing tells it from the first write after an ordinary abort",
+            withExceptions = AssertionError.class)
     void aLateWriteDoesNotOpenTheNextTransactionThoughAnEarlierOneArrived() {
         TransactionalProducer till = start("till", Protocol.OLDER);
         ProducerConnection cutOff = connect();
@@ -485,7 +488,6 @@ class TransactionTest {
     }
 
     @Test
-    
     void aLateCopyOfAnOlderClientsCommitIsRefusedThoughAnotherCoordinatorTookItsRepeat() {
         TransactionalProducer till = start("till", Protocol.OLDER);
         Attempt.Content first = till.batch("first", 0);
@@ -495,13 +497,10 @@ class TransactionTest {
         earlier.setDuty(NodeInfo.Duty.MAINTENANCE);
         cluster.runUntil(() -> till.coordinatingJournal().hasLeader() && till.coordinator() != earlier, ofSeconds(10));
         long connectedNanos = till.coordinator().elapsedNanos() - 1;
-succeed(till.write(orders, "half of the second"));
+        succeed(till.write(orders, "half of the second"));
 
         var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
-        var late = till.coordinator()
-                .broker()
-                .service(TransactionDesk.class)
-                .end(sender, true, false, connectedNanos);
+        var late = till.coordinator().broker().service(TransactionDesk.class).end(sender, true, false, connectedNanos);
 
         assertThat(cluster.await(late).ruling()).isNotEqualTo(Ruling.GRANTED);
     }
@@ -512,12 +511,11 @@ succeed(till.write(orders, "half of the second"));
         var sender = new ProducerSession("shop.till", first.producerId(), first.producerEpoch());
         succeed(till.write(orders, "first"));
         long connectedNanos = till.coordinator().elapsedNanos() - 1;
-succeed(till.end(true));
+        succeed(till.end(true));
         succeed(till.write(orders, "half of the second"));
 
         TransactionDesk desk = till.coordinator().broker().service(TransactionDesk.class);
-        assertThat(cluster.await(desk.end(
-                                sender, true, protocol == Protocol.KIP_890, connectedNanos))
+        assertThat(cluster.await(desk.end(sender, true, protocol == Protocol.KIP_890, connectedNanos))
                         .ruling())
                 .isNotEqualTo(Ruling.GRANTED);
 

@@ -104,7 +104,8 @@ public final class CoordinatorService implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> addPartitions(ProducerSession producer, List<Long> partitionIds, long connectedNanos) {
+    public CompletableFuture<Answer> addPartitions(
+            ProducerSession producer, List<Long> partitionIds, long connectedNanos) {
         return serve(producer.transactionalId(), (rules, row) -> {
             if (row != null && row.grant().isHeldBy(producer)) {
                 connections.noteUse(producer.producerId(), connectedNanos);

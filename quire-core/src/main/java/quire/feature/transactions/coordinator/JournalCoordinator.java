@@ -37,7 +37,7 @@ final class JournalCoordinator implements JournalPart {
     JournalCoordinator(NodeContext node, JournalContext journal, EndingConnections connections) {
         this.node = node;
         this.journal = journal;
- this.connections = connections;
+        this.connections = connections;
     }
 
     static Stream<ActiveCoordinator> allActiveOn(NodeContext node) {

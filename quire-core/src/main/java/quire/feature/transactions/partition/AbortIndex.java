@@ -25,7 +25,10 @@ import quire.spi.PieceView;
  * @param listed in the order of their markers
  */
 record AbortIndex(
-        List<Abort> listed, Unlisted unlisted, @Since(2) List<NotedGap> notedGaps, @Since(2) List<NotedCommit> notedCommits) {
+        List<Abort> listed,
+        Unlisted unlisted,
+        @Since(2) List<NotedGap> notedGaps,
+        @Since(2) List<NotedCommit> notedCommits) {
     static final AbortIndex EMPTY = new AbortIndex(List.of(), Unlisted.NONE, List.of(), List.of());
 
     /** Under 256 KiB, since a row must fit into a handoff. It is more than can be open at one move. */
@@ -100,13 +103,20 @@ record AbortIndex(
     }
 
     AbortIndex with(Abort latest) {
-        return new AbortIndex(Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted, notedGaps, notedCommits);
+        return new AbortIndex(
+                Stream.concat(listed.stream(), Stream.of(latest)).toList(), unlisted, notedGaps, notedCommits);
     }
 
     AbortIndex noting(NotedCommit commit) {
         return isKnownCommitted(commit.producerId(), commit.from())
                 ? this
-                : new AbortIndex(listed, unlisted, notedGaps, Stream.concat(notedCommits.stream(), Stream.of(commit)).skip(notedCommits.size() < MOST_NOTED_COMMITS ? 0 : 1).toList());
+                : new AbortIndex(
+                        listed,
+                        unlisted,
+                        notedGaps,
+                        Stream.concat(notedCommits.stream(), Stream.of(commit))
+                                .skip(notedCommits.size() < MOST_NOTED_COMMITS ? 0 : 1)
+                                .toList());
     }
 
     boolean isKnownCommitted(long producerId, long offset) {
@@ -137,7 +147,8 @@ record AbortIndex(
                 unlisted,
                 starts.stream()
                         .map(start -> new NotedGap(start, doubtAt(start)))
-                        .toList(), notedCommits);
+                        .toList(),
+                notedCommits);
     }
 
     /** Leaves room for another. A full list is halved, so that few aborts pay for sorting it. */
@@ -175,14 +186,22 @@ record AbortIndex(
                                 .filter(abort -> abort.markerOffset() >= offset)
                                 .toList(),
                 unlisted.to() > offset ? unlisted : Unlisted.NONE,
-                notedGaps.stream().filter(gap -> gap.start() > offset).toList(), notedCommits.stream().filter(commit -> commit.to() > offset).toList());
+                notedGaps.stream().filter(gap -> gap.start() > offset).toList(),
+                notedCommits.stream().filter(commit -> commit.to() > offset).toList());
     }
 
     void write(ByteWriter out) {
-        out.structs(listed, Abort::write).struct(unlisted, Unlisted::write).structs(notedGaps, NotedGap::write).structs(notedCommits, NotedCommit::write);
+        out.structs(listed, Abort::write)
+                .struct(unlisted, Unlisted::write)
+                .structs(notedGaps, NotedGap::write)
+                .structs(notedCommits, NotedCommit::write);
     }
 
     static AbortIndex read(ByteReader in) {
-        return new AbortIndex(in.structs(Abort::read), in.struct(Unlisted::read), in.structs(NotedGap::read), in.structs(NotedCommit::read));
+        return new AbortIndex(
+                in.structs(Abort::read),
+                in.struct(Unlisted::read),
+                in.structs(NotedGap::read),
+                in.structs(NotedCommit::read));
     }
 }

@@ -33,13 +33,13 @@ public final class JournalTransactions implements JournalPart {
     private final JournalContext journal;
     private final AbortSearches searches;
     private final LateWrites lateWrites;
- private @Nullable Leader leader;
+    private @Nullable Leader leader;
 
     JournalTransactions(NodeContext node, JournalContext journal, AbortSearches searches, LateWrites lateWrites) {
         this.node = node;
         this.journal = journal;
         this.searches = searches;
-this.lateWrites = lateWrites;
+        this.lateWrites = lateWrites;
     }
 
     /** For a new leader's write path, whose sequencer numbers the markers too. */

@@ -65,5 +65,9 @@ public sealed interface PartitionEntry extends FeaturePayload {
                             .int32(m.mostListed()),
                     in -> new AbortTransaction(in.int64(), in.list(ByteReader::int64), in.int32()))
             .add(162, NoteGaps.class, (m, out) -> out.int64(m.pieceId()), in -> new NoteGaps(in.int64()))
-            .add(163, NoteCommit.class, (m, out) -> out.int64(m.pieceId()).int64(m.producerId()), in -> new NoteCommit(in.int64(), in.int64()));
+            .add(
+                    163,
+                    NoteCommit.class,
+                    (m, out) -> out.int64(m.pieceId()).int64(m.producerId()),
+                    in -> new NoteCommit(in.int64(), in.int64()));
 }

@@ -12,7 +12,7 @@ public final class PartitionTransactionsFeature implements Feature {
     public NodeService start(NodeContext node) {
         var searches = new AbortSearches(node.engine());
         var lateWrites = new LateWrites();
- return new NodeService() {
+        return new NodeService() {
             @Override
             public void tick() {
                 searches.tick();

@@ -41,7 +41,9 @@ record PieceTransactions(List<OpenTransaction> open, AbortIndex aborts) {
     }
 
     PieceTransactions notingCommit(OpenTransaction decided, long endOffset) {
-        return new PieceTransactions(open, aborts.noting(new AbortIndex.NotedCommit(decided.producerId(), decided.firstOffset(), endOffset)));
+        return new PieceTransactions(
+                open,
+                aborts.noting(new AbortIndex.NotedCommit(decided.producerId(), decided.firstOffset(), endOffset)));
     }
 
     PieceTransactions ending(OpenTransaction ended, long markerOffset) {

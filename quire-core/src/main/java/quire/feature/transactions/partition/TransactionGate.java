@@ -61,7 +61,7 @@ public final class TransactionGate {
     private final NodeContext node;
     private final ControlLog log;
     private final TransactionWriter writer;
-private final LateWrites lateWrites;
+    private final LateWrites lateWrites;
     private final Map<Lane, List<HeldWrite>> held = new LinkedHashMap<>();
     private final SequencedMap<Applicant, List<Route>> unasked = new LinkedHashMap<>();
     private final Map<Long, List<Question>> askedByProducer = new HashMap<>();
@@ -70,7 +70,7 @@ private final LateWrites lateWrites;
         this.node = node;
         this.log = log;
         this.writer = writer;
- this.lateWrites = lateWrites;
+        this.lateWrites = lateWrites;
     }
 
     public LateWrites lateWrites() {
@@ -174,7 +174,10 @@ private final LateWrites lateWrites;
     void fence(Decision decision, List<Route> routes) {
         if (!decision.commits()) {
             routes.forEach(route -> lateWrites.noteAbort(
-                    route.partitionId(), decision, hasOpen(route.pieceId(), decision.producerId()), node.elapsedNanos()));
+                    route.partitionId(),
+                    decision,
+                    hasOpen(route.pieceId(), decision.producerId()),
+                    node.elapsedNanos()));
         }
         for (Question question : askedByProducer.getOrDefault(decision.producerId(), List.of())) {
             question.fencedSerial = Math.max(question.fencedSerial, decision.serial());

@@ -107,11 +107,11 @@ final class LoneCoordinator implements TransactionRules.Facts {
     }
 
     @Override
- public long coordinatesSinceNanos() {
- return 0;
-}
+    public long coordinatesSinceNanos() {
+        return 0;
+    }
 
-@Override
+    @Override
     public int journalEpoch() {
         return lossEpoch;
     }

@@ -166,8 +166,8 @@ public record TransactionApis(Broker broker) {
         var producer = new ProducerSession(
                 request.v3AndBelowTransactionalId(), request.v3AndBelowProducerId(), request.v3AndBelowProducerEpoch());
         CompletableFuture<Errors> added = acceptable.size() < askedFor
-? WatchedFuture.completedFuture(Errors.OPERATION_NOT_ATTEMPTED)
-: desk().addPartitions(producer, partitionIds, context.connectedNanos())
+                ? WatchedFuture.completedFuture(Errors.OPERATION_NOT_ATTEMPTED)
+                : desk().addPartitions(producer, partitionIds, context.connectedNanos())
                         .thenApplyAsync(answer -> TransactionErrors.of(answer.ruling(), context), context.executor());
         return added.thenApply(error -> {
             acceptable.forEach(result -> result.setPartitionErrorCode(error.code()));

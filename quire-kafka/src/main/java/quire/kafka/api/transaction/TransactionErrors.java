@@ -22,8 +22,7 @@ public final class TransactionErrors {
         return switch (ruling) {
             case GRANTED -> Errors.NONE;
             case NOT_COORDINATOR -> Errors.NOT_COORDINATOR;
-            case OVERTAKEN ->
-                throw new StaleMetadataException("its producer may have gone on by another connection");
+            case OVERTAKEN -> throw new StaleMetadataException("its producer may have gone on by another connection");
             case BUSY -> Errors.CONCURRENT_TRANSACTIONS;
             case UNKNOWN_PRODUCER -> Errors.INVALID_PRODUCER_ID_MAPPING;
             case FENCED, EPOCH_ENDED ->

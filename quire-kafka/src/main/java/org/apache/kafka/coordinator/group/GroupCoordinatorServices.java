@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * all shards and a fixed format for records, and the constructor that takes a runtime is visible only from here.
  */
 public final class GroupCoordinatorServices {
+    public static final String EXPIRY_TIMER = GroupCoordinatorShard.GROUP_EXPIRATION_KEY;
+
     private GroupCoordinatorServices() {}
 
     /** The library has no other way to tell how many members a group has, and what they hold, while it forms. */
