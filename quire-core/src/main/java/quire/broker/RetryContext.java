@@ -11,6 +11,7 @@ import quire.model.RetryStyle;
  * @param connection null for a node's own writes
  * @param wantsAnswer false if the client never retries, and had no reason to stay connected
  * @param transaction null unless the request has a transactional id
+ * @param mayOverdraw see {@link quire.spi.Partitions#append}
  */
 public record RetryContext(
         int wentBackInEpoch,
@@ -18,7 +19,7 @@ public record RetryContext(
         int timeoutMillis,
         @Nullable ProducerConnection connection,
         boolean wantsAnswer,
-        @Nullable Transaction transaction) {
+        @Nullable Transaction transaction, boolean mayOverdraw) {
     /**
      * @param id in full, and one that the client may write under
      * @param addsPartitions whether a batch adds its partition to the transaction by itself, as under KIP-890
@@ -28,13 +29,15 @@ public record RetryContext(
     /** For a node's own writes. */
     public static final RetryContext NONE = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true);
 
+public static final RetryContext OVERDRAWING = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true, null, true);
+
     public RetryContext(
             int wentBackInEpoch,
             RetryStyle style,
             int timeoutMillis,
             @Nullable ProducerConnection connection,
             boolean wantsAnswer) {
-        this(wentBackInEpoch, style, timeoutMillis, connection, wantsAnswer, null);
+        this(wentBackInEpoch, style, timeoutMillis, connection, wantsAnswer, null, false);
     }
 
     /** Null if no client reads the answer. */

@@ -39,6 +39,10 @@ public interface Partitions {
      */
     CompletableFuture<Aborts> findAborts(Topic topic, Route route, List<BatchBytes> batches, long from);
 
-    /** Like a client's batch, it waits its tenant's turn and counts against the stored bytes. Completes on the engine thread. */
-    CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch);
+    /**
+     * Like a client's batch, it waits its tenant's turn and counts against the stored bytes. Completes on the engine thread.
+     *
+     * @param mayOverdraw whether it may take its tenant up to twice its quota of those
+     */
+    CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw);
 }

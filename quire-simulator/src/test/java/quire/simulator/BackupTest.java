@@ -335,7 +335,7 @@ class BackupTest {
         jobs.fill(4);
         old.runFor(ofSeconds(15));
         jobs.fill(4);
-        var worker = new QueueWorker("g");
+        var worker = new QueueWorker("g", "member");
         assertThat(take(jobs, worker)).hasSize(8);
         old.await(desk(jobs)
                 .acknowledge(
@@ -352,7 +352,7 @@ class BackupTest {
 
         assertThat(texts(restored)).containsOnlyKeys(0L, 1L, 2L, 3L);
         assertThat(order(restored, QueueOrder.Verb.DESCRIBE).unfinished()).isEqualTo(1);
-        assertThat(take(restored, new QueueWorker("g"))).containsExactly("2#2");
+        assertThat(take(restored, new QueueWorker("g", "member"))).containsExactly("2#2");
     }
 
     private static QueueDesk desk(SimulatedPartition jobs) {

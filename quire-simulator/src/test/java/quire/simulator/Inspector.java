@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.feature.queues.state.Queues;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -225,6 +226,16 @@ final class Inspector {
         cluster.world.reach(Situation.EARLIER_PIECE_READ_AFTER_A_LOSS);
     }
 
+    /** {@link QueueHistory} demands its letter, unless that can't be written. */
+    private static boolean startsWithADyingMessage(SimulatedPartition partition) {
+        return partition.cluster.nodes().stream()
+                .anyMatch(node -> partition.ledBy(node) != null
+                        && node.process() instanceof NodeProcess process
+                        && process.store.existing(partition.journal()) instanceof Replica replica
+                        && replica.state().machine(Queues.TYPE).of(partition.route().pieceId()).stream()
+                                .anyMatch(queue -> queue.firstDyingOffset() == partition.history.startOffset()));
+    }
+
     /** What retention or deletion has still to do, if nothing more is written; empty if nothing. */
     Optional<String> backlog() {
         for (SimulatedPartition partition : cluster.partitions()) {
@@ -237,7 +248,7 @@ final class Inspector {
             }
             if (!partition.isDeleted()
                     && partition.keepsPromises()
-                    && partition.history.awaitsRetention(60 * World.SECOND)) {
+                    && partition.history.awaitsRetention(60 * World.SECOND) && !startsWithADyingMessage(partition)) {
                 return Optional.of("retention hasn't trimmed " + partition);
             }
             if ((partition.route().hasMoved() || partition.topic().settings().containsKey(CleanupPolicy.POLICY))

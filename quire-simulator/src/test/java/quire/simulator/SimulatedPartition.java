@@ -303,7 +303,7 @@ public final class SimulatedPartition {
         var style = new RetryStyle(isKafkajs, content.fingerprint(), isKafkajs, false);
         int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
         var claim = content.transaction() instanceof SimulatedTransaction transaction ? transaction.claim : null;
-        return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim), _ -> {
+        return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim, false), _ -> {
             arrival.answered(requireNonNull(attempt.result));
             onAnswer.accept(attempt);
         });
@@ -320,6 +320,11 @@ public final class SimulatedPartition {
         attempts.getLast().result = AppendResult.refused(Outcome.TIMED_OUT);
         attempts.getLast().answeredAt = world.now();
         return attempts.getLast();
+    }
+
+    /** For a node to append by itself. */
+    public BatchBytes batchWrittenBy(SimulatedNode node, String text) {
+        return new BatchBytes(attemptVia(requireNonNull(node.process()), Attempt.Content.plain(text)).toBatch());
     }
 
     private Attempt attempt(SimulatedNode node, Attempt.Content content, boolean isKafkajs) {

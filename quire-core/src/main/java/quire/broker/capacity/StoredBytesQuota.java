@@ -98,6 +98,11 @@ public final class StoredBytesQuota {
         return verdict;
     }
 
+    /** For a tenant that has just been found {@link Verdict#OVER}: whether it stores less than twice its limit. */
+    public boolean allowsOverdraft(String tenant) {
+        return estimates.get(tenant) instanceof Estimate estimate && estimate.bytes() / 2 < estimate.limit;
+    }
+
     private Verdict judge(Estimate estimate, int bytes, int reserved) {
         if (estimate.hasRoomFor(bytes)) {
             return bytes <= estimate.allowance.left(tick) - reserved ? Verdict.FITS : Verdict.UNSURE;

@@ -57,14 +57,14 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
     }
 
     @Override
-    public CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch) {
+    public CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw) {
         CompletableFuture<Outcome> outcome = new WatchedFuture<>();
         writes.dispatch(new ProducedBatch(
                 topic,
                 catalog.routeOf(topic, partition),
                 batch,
                 Broker.ANY_OFFSET,
-                RetryContext.NONE,
+                mayOverdraw ? RetryContext.OVERDRAWING : RetryContext.NONE,
                 result -> outcome.complete(result.outcome()),
                 host.elapsedNanos()));
         return outcome;

@@ -110,7 +110,7 @@ public final class SpaceAdmission implements NodeService {
         return switch (quota.check(
                 tenant, write.route().partitionId(), write.batch().length())) {
             case FITS -> Outcome.OK;
-            case OVER -> Outcome.OVER_QUOTA;
+            case OVER -> write.retry().mayOverdraw() && quota.allowsOverdraft(tenant) ? Outcome.OK : Outcome.OVER_QUOTA;
             case UNSURE -> Outcome.UNAVAILABLE;
         };
     }

@@ -87,7 +87,7 @@ final class CleaningPass {
         this.before = PieceSnapshot.of(open, journal);
         this.stableOffset = node.partitions().stableOffset(route);
         this.latest = new LatestOffsets(host.keyMapBytes());
-        this.jobs = new QueuedJobs(journal, open.id());
+        this.jobs = new QueuedJobs(journal, node.cluster().catalog(), open.id());
         this.cleansAroundJobs = node.cluster().versions().allows(2);
     }
 

@@ -88,6 +88,8 @@ final class CopyWriter {
                     endWith(bytes, entries);
                 } else if (!bytes.isMarker() && !aborts.cover(bytes)) {
                     addSurvivors(bytes, from, entries);
+                } else if (!bytes.isMarker()) {
+                    survivors.noteAborted(Math.max(from, bytes.baseOffset()), Math.min(endOffset, bytes.endOffset()));
                 }
             }
             finishBatch(entries);

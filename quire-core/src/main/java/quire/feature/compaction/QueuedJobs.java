@@ -1,8 +1,14 @@
 package quire.feature.compaction;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import quire.model.metadata.Catalog;
+import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.state.OffsetMap;
 import java.util.ArrayList;
 import java.util.List;
-import quire.feature.queues.state.OffsetMap;
+import quire.feature.queues.state.UnfinishedOffsets;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueRow;
 import quire.feature.queues.state.QueueState;
@@ -12,29 +18,46 @@ import quire.spi.JournalContext;
 
 /** What a partition's queues had yet to finish at one moment. A pass spares that, unless the queue has long had no worker. */
 final class QueuedJobs {
+private static final int MAX_ABORTED_RUNS = 4096;
+
     private static final class Queue {
         final QueueRow row;
-        final OffsetMap<Boolean> unfinished = new OffsetMap<>();
+        final UnfinishedOffsets unfinished;
+        final boolean readsAborted;
+
+        /** Its worker may yet finish one of these before the pass ends. */
+        final OffsetMap<Boolean> aborted = new OffsetMap<>();
+
         long removed;
 
-        Queue(QueueRow row) {
+        Queue(QueueRow row, boolean readsAborted) {
+            this.readsAborted = readsAborted;
             this.row = row;
-            row.unfinished().forEach(range -> add(range.from(), range.to()));
-            row.delays().stretches().forEach(stretch -> add(stretch.from(), stretch.to()));
-            add(row.nextOffset(), Long.MAX_VALUE);
-        }
-
-        private void add(long from, long to) {
-            unfinished.remove(from, to);
-            unfinished.add(from, to, true);
+            this.unfinished = new UnfinishedOffsets(row);
         }
 
         long firstOffset() {
-            return unfinished.firstOffsetOr(row.nextOffset());
+            return unfinished.first();
         }
 
         boolean needs(long offset) {
-            return unfinished.firstAfter(offset) instanceof OffsetMap.Run<Boolean> run && run.from() <= offset;
+            return unfinished.contains(offset);
+        }
+
+        void noteAborted(long offset) {
+            if (aborted.runs().size() < MAX_ABORTED_RUNS) {
+                aborted.add(offset, offset + 1, true);
+            } else {
+                removed++;
+            }
+        }
+
+        long countExpired(@Nullable QueueState latest) {
+            if (latest == null || aborted.isEmpty()) {
+                return removed;
+            }
+            var left = new UnfinishedOffsets(latest.row());
+            return removed + aborted.runs().stream().flatMapToLong(run -> LongStream.range(run.from(), run.to())).filter(left::contains).count();
         }
 
         boolean isSameAs(Queue other) {
@@ -43,17 +66,19 @@ final class QueuedJobs {
     }
 
     private final JournalContext journal;
+private final Catalog catalog;
     private final long pieceId;
     private final List<Queue> spared = new ArrayList<>();
     private final List<Queue> abandoned = new ArrayList<>();
 
-    QueuedJobs(JournalContext journal, long pieceId) {
+    QueuedJobs(JournalContext journal, Catalog catalog, long pieceId) {
+this.catalog = catalog;
         this.journal = journal;
         this.pieceId = pieceId;
         for (QueueState state : journal.replica().state().machine(Queues.TYPE).of(pieceId)) {
             QueueRow row = state.row();
             boolean isAbandoned = state.isUnattended() && row.sparedUntilMillis() <= journal.nowMillis();
-            (isAbandoned ? abandoned : spared).add(new Queue(row));
+            (isAbandoned ? abandoned : spared).add(new Queue(row, !QueueSettings.of(catalog.groups().of(row.group()).values()).readsCommitted()));
         }
     }
 
@@ -82,12 +107,22 @@ final class QueuedJobs {
         }
     }
 
+    /** A cleaned copy can't say that a message was aborted, so no queue is spared those. */
+    void noteAborted(long from, long to) {
+        all().filter(queue -> queue.readsAborted).forEach(queue -> LongStream.range(from, to).filter(queue::needs).forEach(queue::noteAborted));
+    }
+
+    private Stream<Queue> all() {
+        return Stream.concat(spared.stream(), abandoned.stream());
+    }
+
     /** The entries that count the removed jobs, once that copy has been swapped in. */
     List<Payload> expiries(int copyNumber) {
-        return abandoned.stream()
-                .filter(queue -> queue.removed > 0)
-                .<Payload>map(queue -> new QueueEntry.CountCleaned(
-                        pieceId, queue.row.group(), queue.row.generation(), copyNumber, queue.removed))
+        Queues latest = journal.replica().state().machine(Queues.TYPE);
+        return all().map(queue -> new QueueEntry.CountCleaned(
+                        pieceId, queue.row.group(), queue.row.generation(), copyNumber, queue.countExpired(latest.find(pieceId, queue.row.group()))))
+                .filter(entry -> entry.count() > 0)
+                .map(Payload.class::cast)
                 .toList();
     }
 
@@ -102,7 +137,7 @@ final class QueuedJobs {
                 return false;
             }
         }
-        return new QueuedJobs(journal, pieceId)
+        return new QueuedJobs(journal, catalog, pieceId)
                 .spared.stream()
                         .allMatch(now -> now.firstOffset() >= endOffset
                                 || spared.stream().anyMatch(now::isSameAs));

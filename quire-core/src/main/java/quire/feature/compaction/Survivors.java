@@ -71,6 +71,11 @@ final class Survivors {
         return true;
     }
 
+    /** Aborted records never survive. */
+    void noteAborted(long from, long to) {
+        jobs.noteAborted(from, to);
+    }
+
     private boolean keepsTombstone(KeyDigest key, long offset) {
         if (offset >= tombstonesFrom) {
             lastTombstone = offset;

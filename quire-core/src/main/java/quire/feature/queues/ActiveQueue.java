@@ -26,9 +26,6 @@ import quire.spi.PieceView;
 
 /** Serves one queue on its leader: lends its messages to workers, and gets their acknowledgements into the journal. */
 final class ActiveQueue {
-    /** How long a last delivery waits for a worker that is likely to look at it. */
-    private static final long LAST_CHANCE_PATIENCE_MILLIS = 120_000;
-
     final LedQueues led;
     final Route route;
     final String group;
@@ -38,6 +35,12 @@ final class ActiveQueue {
 
     /** Belongs to {@link LedQueues#wakeBy}. */
     long deadlineMillis = Deliveries.NEVER;
+
+    /** Belongs to {@link WorkerIsolation}. */
+    long nextIsolationTick;
+
+/** See {@link OverdueLetters}. */
+long overdueBefore;
 
     private final Set<QueueWorker> workers = new LinkedHashSet<>(2);
 
@@ -52,7 +55,6 @@ final class ActiveQueue {
     private @Nullable DeadLetters deadLetters;
     private @Nullable DelayReader delayReader;
     private @Nullable BucketProbe bucket;
-    private long lastChanceDueMillis = Deliveries.NEVER;
     private long settingsVersion;
     private long budgetedBytes;
     private long countedLocks;
@@ -106,13 +108,39 @@ final class ActiveQueue {
 
     void addToLine(QueueWorker worker) {
         line.add(worker);
-        if (deliveries.needsSweeps()) {
+        if (deliveries.needsSweeps() || deliveries.hasChanged()) {
             stir();
         }
     }
 
     /** Null if there is nothing to deliver just now. */
     Claim.@Nullable Loan lend(QueueWorker worker, int most, boolean mayGoAlone) {
+        if (led.node.isolation.holdsBack(worker) || !(pieceIfLending() instanceof PieceView piece)) {
+            return null;
+        }
+        var lease = new Lease(worker, deliveries.settings().lockMillis(), led.portableClock(), false);
+        deliveries.lock(lease, most, mayGoAlone, room(), window(piece), piece.piece().gaps());
+        return loanOf(lease, piece);
+    }
+
+    boolean needsIsolatedWorker() {
+        return deliveries.hasReadySuspect() && pieceIfLending() instanceof PieceView piece && deliveries.isSuspectNext(window(piece));
+    }
+
+    /** Ends the claim, and returns whether it has got the message. */
+    boolean lendSuspect(QueueWorker worker, Claim claim, boolean isIsolated) {
+        if (pieceIfLending() instanceof PieceView piece) {
+            var lease = new Lease(worker, deliveries.settings().lockMillis(), led.portableClock(), isIsolated);
+            deliveries.lockSuspect(lease, window(piece));
+            if (loanOf(lease, piece) instanceof Claim.Loan loan) {
+                return grantLate(claim, loan);
+            }
+        }
+        claim.withdraw();
+        return false;
+    }
+
+    private @Nullable PieceView pieceIfLending() {
         PieceView piece = refresh();
         if (piece == null
                 || (deliveries.readyCount() == 0 && deliveries.nextOffset() >= visibleEnd(piece))
@@ -124,40 +152,18 @@ final class ActiveQueue {
             wakeIn(Ticks.MILLIS);
             return null;
         }
-        var lease = new Lease(worker, deliveries.settings().lockMillis(), led.portableClock());
-        deliveries.lock(
-                lease,
-                most,
-                mayGoAlone && !keepsLastChanceFrom(worker),
-                room(),
-                new Window(readableFrom(piece, deliveries.firstReadyOffset()), visibleEnd(piece)),
-                piece.piece().gaps());
-        if (lease.isAlone()) {
-            lastChanceDueMillis = Deliveries.NEVER;
-        }
+        return piece;
+    }
+
+    private Window window(PieceView piece) {
+        return new Window(readableFrom(piece, deliveries.firstReadyOffset()), visibleEnd(piece));
+    }
+
+    private Claim.@Nullable Loan loanOf(Lease lease, PieceView piece) {
         account();
         return lease.count() == 0
                 ? null
-                : new Claim.Loan(
-                        route,
-                        led.row().epoch(),
-                        lease,
-                        bytesPerOffset(piece),
-                        deliveries.settings().readsCommitted());
-    }
-
-    /** A message shouldn't die of a delivery that lay unread in a client's buffer. */
-    private boolean keepsLastChanceFrom(QueueWorker worker) {
-        if (!deliveries.isLastChanceNext()
-                || worker.isAttentive(led.node.context.config().self().node())) {
-            return false;
-        }
-        lastChanceDueMillis = Math.min(lastChanceDueMillis, led.nowMillis() + LAST_CHANCE_PATIENCE_MILLIS);
-        if (led.nowMillis() >= lastChanceDueMillis) {
-            return false;
-        }
-        led.wakeBy(this, lastChanceDueMillis);
-        return true;
+                : new Claim.Loan(route, led.row().epoch(), lease, bytesPerOffset(piece), deliveries.settings().readsCommitted());
     }
 
     /** Where the messages begin that it can read without holding up newer ones, given the first that it wants. */
@@ -207,6 +213,10 @@ final class ActiveQueue {
             wakeIn(Ticks.MILLIS);
         }
         return Math.max(unfinished == 0 ? 1 : 0, Math.min(deliveries.room(), spare));
+    }
+
+    boolean isShortOfRoom() {
+        return led.budget.spareBytes(tenant) < (long) Deliveries.MAX_UNFINISHED * Range.BYTES;
     }
 
     void acknowledge(
@@ -289,12 +299,15 @@ final class ActiveQueue {
             end();
             return;
         }
-        serveLine();
-        writer.writeIfDue();
+        if (led.node.isFinalised()) {
+            deliveries.bundleFailing(this::isShortOfRoom);
+        }
         if (committed.hasDying()) {
             deadLetters = Objects.requireNonNullElseGet(deadLetters, () -> new DeadLetters(this));
             deadLetters.buryIfDue(piece);
         }
+        serveLine();
+        writer.writeIfDue();
         if (deliveries.needsSweeps() && !workers.isEmpty()) {
             delayReader = Objects.requireNonNullElseGet(delayReader, () -> new DelayReader(this));
             delayReader.readIfDue(piece);
@@ -308,19 +321,31 @@ final class ActiveQueue {
     private void serveLine() {
         while (!line.isEmpty()) {
             QueueWorker worker = line.getFirst();
-            if (worker.claim instanceof Claim claim && !claim.grant().isDone()) {
-                if (!(lend(worker, claim.maxMessages, true) instanceof Claim.Loan loan)) {
+            if (worker.openClaim() instanceof Claim claim && !led.node.isolation.holdsBack(worker)) {
+                if (lend(worker, claim.maxMessages, true) instanceof Claim.Loan loan) {
+                    grantLate(claim, loan);
+                } else {
+                    if (led.node.isolation.wantsWorkerFor(this)) {
+                        // Only a new fetch shows that the application is still polling.
+                        claim.withdraw();
+                        wakeIn(Ticks.MILLIS);
+                    }
                     return;
-                }
-                // Not even a commit just now shows that it leads, since a pause may lie between that and its
-                // acknowledgements.
-                long moment = led.node.context.barrier().moment();
-                if (!claim.grant().complete(new Claim.Grant(List.of(loan), Map.of(), moment))) {
-                    deliveries.giveBack(loan.lease(), 0);
                 }
             }
             line.remove(worker);
         }
+    }
+
+    /** Returns whether the claim was still open. */
+    private boolean grantLate(Claim claim, Claim.Loan loan) {
+        // Not even a commit just now shows that it leads, since a pause may lie between that and its acknowledgements.
+        long moment = led.node.context.barrier().moment();
+        boolean isGranted = claim.grant().complete(new Claim.Grant(List.of(loan), Map.of(), moment));
+        if (!isGranted) {
+            deliveries.giveBack(loan.lease(), 0);
+        }
+        return isGranted;
     }
 
     private void account() {
@@ -328,7 +353,7 @@ final class ActiveQueue {
                 ? 0
                 : Math.max(
                         0,
-                        QueueState.weightOf(group, deliveries.unfinishedCount(), deliveries.delays())
+                        deliveries.weight(group)
                                 - committed.weight());
         long locks = hasEnded ? 0 : deliveries.lockedCount();
         led.budget.add(tenant, bytes - budgetedBytes);

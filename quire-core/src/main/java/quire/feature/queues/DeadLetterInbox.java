@@ -33,7 +33,7 @@ final class DeadLetterInbox {
         }
         CompletableFuture<Outcome> appended =
                 context.cluster().catalog().topicOfPartition(letters.partitionId()) instanceof Topic topic
-                        ? context.partitions().append(topic, topic.indexOf(letters.partitionId()), letters.batch())
+                        ? context.partitions().append(topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
                         : completedFuture(Outcome.NOT_LEADER);
         var _ = appended.thenAccept(outcome -> context.network()
                 .send(

@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import quire.feature.queues.delivery.DyingMessages;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -29,6 +30,7 @@ final class DeadLetters {
 
     private final ActiveQueue queue;
     private final QueueNode node;
+    private final DyingMessages messages;
     private boolean isBurying;
     private long restsUntilMillis;
 
@@ -40,6 +42,7 @@ final class DeadLetters {
     DeadLetters(ActiveQueue queue) {
         this.queue = queue;
         this.node = queue.led.node;
+this.messages = queue.deliveries.dying();
     }
 
     /** Why the last try failed, or empty. */
@@ -48,15 +51,19 @@ final class DeadLetters {
     }
 
     void buryIfDue(PieceView piece) {
-        if (isBurying || queue.deliveries.dyingCount() == 0) {
+        if (isBurying || messages.count() == 0) {
             return;
         }
         if (queue.led.nowMillis() < restsUntilMillis) {
+            if (!problem.isEmpty() && node.isFinalised()) {
+                messages.bundleIfMany(queue.isShortOfRoom());
+            }
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());
             return;
         }
+        messages.refill(queue.room() / 2);
         boolean drops = queue.deliveries.settings().deadLetterTopic().isEmpty();
-        long readable = target() == null ? 0 : queue.readableFrom(piece, queue.deliveries.firstDyingOffset());
+        long readable = target() == null ? 0 : queue.readableFrom(piece, messages.firstLooseOffset());
         List<Range> dying = dyingFrom(Math.max(readable, fromOffset));
         List<Range> due = dying.isEmpty() && fromOffset > readable ? dyingFrom(readable) : dying;
         if (!due.isEmpty()) {
@@ -74,7 +81,7 @@ final class DeadLetters {
     private List<Range> dyingFrom(long offset) {
         return queue.committed.row().unfinished().stream()
                 .filter(range -> range.fate().isDying())
-                .flatMap(range -> queue.deliveries.stillDying(range, offset).stream())
+                .flatMap(range -> messages.stillLoose(range, offset).stream())
                 .toList();
     }
 
@@ -97,7 +104,7 @@ final class DeadLetters {
                 && range.deliveries() < queue.deliveries.settings().maxDeliveries()) {
             queue.deliveries.revive(range, queue.led.nowMillis());
         } else {
-            node.counters.dropped.add(queue.deliveries.bury(range.from(), range.to(), Fate.DROPPED));
+            node.counters.dropped.add(messages.bury(range.from(), range.to(), Fate.DROPPED));
         }
     }
 
@@ -138,7 +145,7 @@ final class DeadLetters {
                 .thenCompose(batches -> abortsAmong(batches, source, first)
                         .thenCompose(
                                 aborts -> node.parse(host, () -> host.deadLettersOf(batches, dying, aborts, postmark))))
-                .thenCompose(letters -> send(host, postmark, letters.batch()).thenRun(() -> {
+                .thenCompose(letters -> send(host, postmark, letters.batch(), first < queue.overdueBefore).thenRun(() -> {
                     node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
                     bury(dying, letters.endOffset(), Fate.SKIPPED);
                 }));
@@ -164,7 +171,7 @@ final class DeadLetters {
                 : node.onEngine(node.context.partitions().findAborts(source, queue.route, transactional, from));
     }
 
-    private CompletableFuture<Void> send(QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch) {
+    private CompletableFuture<Void> send(QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch, boolean isOverdue) {
         if (batch == null) {
             return completedFuture(null);
         }
@@ -175,7 +182,7 @@ final class DeadLetters {
                 .calls()
                 .ask(
                         () -> node.leaderOf(route.journal()),
-                        id -> new QueueMessage.AppendLetters(id, route.partitionId(), batch),
+                        id -> new QueueMessage.AppendLetters(id, route.partitionId(), batch, isOverdue && node.isFinalised()),
                         QueueMessage.LettersAppended.class,
                         PeerCalls.Patience.once(5000))
                 .thenAccept(reply -> {
@@ -189,7 +196,7 @@ final class DeadLetters {
     private long bury(List<Range> dying, long endOffset, Fate fate) {
         long buried = 0;
         for (Range range : dying) {
-            buried += queue.deliveries.bury(range.from(), Math.min(range.to(), endOffset), fate);
+            buried += messages.bury(range.from(), Math.min(range.to(), endOffset), fate);
         }
         return buried;
     }

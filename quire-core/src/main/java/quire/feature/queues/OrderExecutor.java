@@ -70,7 +70,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
                 queue.readyCount() + piece.piece().gaps().countOutside(queue.nextOffset(), piece.nextOffset()),
                 queue.lockedCount(),
                 queue.waitingCount() + queue.delays().count(),
-                queue.dyingCount(),
+                queue.dying().count(),
                 state.totals(),
                 0,
                 active == null ? queue.failures() : active.problem());
@@ -106,7 +106,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
     private CompletableFuture<QueueStatus> start(Route route, long offset, boolean resets) {
         long pieceId = route.pieceId();
         String tenant = Topic.tenantOf(group);
-        long bytes = led.committed().find(pieceId, group) == null ? QueueState.weightOf(group, 0, Delays.NONE) : 0;
+        long bytes = led.committed().find(pieceId, group) == null ? QueueState.weightOf(group, 0, Delays.NONE, 0) : 0;
         if (bytes > 0
                 && (bytes > led.budget.spareBytes(tenant)
                         || led.committed().of(pieceId).size() >= QueueBudget.MAX_GROUPS_PER_PARTITION)) {

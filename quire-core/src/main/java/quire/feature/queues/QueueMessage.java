@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
@@ -7,7 +8,7 @@ import quire.model.PeerReply;
 import quire.model.entry.BatchBytes;
 import quire.spi.MessageFamily;
 
-/** Between a queue's leader and its group's coordinator, or the leader of its dead-letter topic. */
+/** Between a queue's leader and its group's coordinator, the leader of its dead-letter topic, or its workers' other nodes. */
 public sealed interface QueueMessage extends Message {
     @Override
     default Message.Lane lane() {
@@ -25,10 +26,22 @@ public sealed interface QueueMessage extends Message {
 
     record QueuesOrdered(long id, List<QueueStatus> statuses) implements QueueMessage, PeerReply {}
 
-    record AppendLetters(long id, long partitionId, BatchBytes batch) implements QueueMessage {}
+/** @param isOverdue see {@link OverdueLetters} */
+    record AppendLetters(long id, long partitionId, BatchBytes batch, @Since(2) boolean isOverdue) implements QueueMessage {}
 
     /** @param refusal in words; empty once the batch has committed */
     record LettersAppended(long id, boolean isCommitted, String refusal) implements QueueMessage, PeerReply {}
+
+    /** Lend this worker nothing for a few seconds. See {@link WorkerIsolation}. */
+    @Since(2)
+    record HoldWorker(long id, String worker) implements QueueMessage {}
+
+    /** @param isIdle whether it holds no lock there, and will get none */
+    @Since(2)
+    record WorkerHeld(long id, boolean isIdle) implements QueueMessage, PeerReply {}
+
+    @Since(2)
+    record ReleaseWorker(String worker) implements QueueMessage {}
 
     MessageFamily<QueueMessage> FAMILY = new MessageFamily<>(QueueMessage.class, 208, 223)
             .add(
@@ -49,11 +62,14 @@ public sealed interface QueueMessage extends Message {
             .add(
                     210,
                     AppendLetters.class,
-                    (m, out) -> m.batch().write(out.int64(m.id()).int64(m.partitionId())),
-                    in -> new AppendLetters(in.int64(), in.int64(), BatchBytes.read(in)))
+                    (m, out) -> {m.batch().write(out.int64(m.id()).int64(m.partitionId())); out.bool(m.isOverdue());},
+                    in -> new AppendLetters(in.int64(), in.int64(), BatchBytes.read(in), in.bool()))
             .add(
                     211,
                     LettersAppended.class,
                     (m, out) -> out.int64(m.id()).bool(m.isCommitted()).string(m.refusal()),
-                    in -> new LettersAppended(in.int64(), in.bool(), in.string()));
+                    in -> new LettersAppended(in.int64(), in.bool(), in.string()))
+.add(212, HoldWorker.class, (m, out) -> out.int64(m.id()).string(m.worker()), in -> new HoldWorker(in.int64(), in.string()))
+.add(213, WorkerHeld.class, (m, out) -> out.int64(m.id()).bool(m.isIdle()), in -> new WorkerHeld(in.int64(), in.bool()))
+.add(214, ReleaseWorker.class, (m, out) -> out.string(m.worker()), in -> new ReleaseWorker(in.string()));
 }

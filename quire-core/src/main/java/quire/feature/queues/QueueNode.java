@@ -18,6 +18,7 @@ import quire.spi.PieceView;
 /** What all of a node's queues share. */
 final class QueueNode {
     final NodeContext context;
+final WorkerIsolation isolation;
     final QueueCounters counters = new QueueCounters();
 
     // Apart, so that a dead-letter topic or a bucket which doesn't answer holds up nothing else.
@@ -27,12 +28,18 @@ final class QueueNode {
 
     volatile @Nullable QueueHost host;
 
-    QueueNode(NodeContext context) {
+    QueueNode(NodeContext context, WorkerIsolation isolation) {
+this.isolation = isolation;
         this.context = context;
     }
 
     Catalog catalog() {
         return context.cluster().catalog();
+    }
+
+    /** Whether every node knows bundles and overdue letters. */
+    boolean isFinalised() {
+        return context.cluster().versions().allows(2);
     }
 
     /** Of the queues in all its replicas. */

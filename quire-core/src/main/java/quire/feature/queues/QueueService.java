@@ -30,7 +30,7 @@ public final class QueueService implements QueueDesk {
 
     QueueService(NodeContext context) {
         this.context = context;
-        this.node = new QueueNode(context);
+        this.node = new QueueNode(context, new WorkerIsolation(context, (worker, claim) -> serve(worker, claim, false)));
     }
 
     @Override
@@ -41,6 +41,13 @@ public final class QueueService implements QueueDesk {
     @Override
     public void subscribe(Inbox inbox) {
         inbox.on(QueueMessage.AppendLetters.class, new DeadLetterInbox(context)::receive);
+        inbox.on(QueueMessage.HoldWorker.class, node.isolation::onHold);
+        inbox.on(QueueMessage.ReleaseWorker.class, node.isolation::onRelease);
+    }
+
+    @Override
+    public void tick() {
+        node.isolation.tick();
     }
 
     /** Any thread may call it. */
@@ -78,7 +85,13 @@ public final class QueueService implements QueueDesk {
                 claim.withdraw();
             } else {
                 follow(worker, claim.partitionIds);
-                serve(worker, claim);
+                if (worker.claim == null) {
+node.isolation.add(worker);
+}
+worker.claim = claim;
+if (!node.isolation.tryContinue(worker, claim)) {
+serve(worker, claim, true);
+}
             }
         });
     }
@@ -98,14 +111,12 @@ public final class QueueService implements QueueDesk {
         }
     }
 
-    private void serve(QueueWorker worker, Claim claim) {
+    private void serve(QueueWorker worker, Claim claim, boolean hasJustArrived) {
         List<Claim.Loan> loans = new ArrayList<>(0);
         Map<Long, QueueResult> refusals = new LinkedHashMap<>(0);
         int count = claim.partitionIds.size();
         int first = Math.floorMod(worker.turns++, Math.max(1, count));
         int wanted = claim.maxMessages;
-        worker.claim = claim;
-        worker.hasWaited = false;
         for (int i = 0; i < count && wanted > 0; i++) {
             Long partitionId = claim.partitionIds.get((first + i) % count);
             ActiveQueue queue = worker.queues.get(partitionId);
@@ -117,6 +128,9 @@ public final class QueueService implements QueueDesk {
                     continue;
                 }
             }
+            if (hasJustArrived && loans.isEmpty() && node.isolation.tryBegin(worker, queue, claim)) {
+                return;
+            }
             if (queue.lend(worker, wanted, loans.isEmpty()) instanceof Claim.Loan loan) {
                 loans.add(loan);
                 wanted = loan.lease().isAlone() ? 0 : wanted - loan.lease().count();
@@ -125,7 +139,6 @@ public final class QueueService implements QueueDesk {
             }
         }
         boolean waits = claim.mayWait && loans.isEmpty() && refusals.isEmpty();
-        worker.hasWaited = waits;
         if (!waits && !claim.grant().complete(new Claim.Grant(loans, refusals, claim.arrivalMoment))) {
             loans.forEach(loan -> amendNow(worker, loan, List.of(), 0));
         }
@@ -184,6 +197,7 @@ public final class QueueService implements QueueDesk {
     public void leave(QueueWorker worker) {
         context.engine().execute(() -> {
             worker.hasLeft = true;
+node.isolation.remove(worker);
             if (worker.claim != null) {
                 worker.claim.withdraw();
             }

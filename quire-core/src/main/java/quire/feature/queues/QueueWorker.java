@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** One member's session with this node, and the holder of its locks. The front end only passes it on. */
 public final class QueueWorker {
     final String group;
+    final String id;
 
     /** Those that it fetches from or has locks in, by partition. */
     final Map<Long, ActiveQueue> queues = new LinkedHashMap<>(2);
@@ -20,21 +21,24 @@ public final class QueueWorker {
     /** Each fetch begins with the next partition, so that a busy one starves no other. */
     long turns;
 
-    /** Whether its claim found nothing when it came. */
-    boolean hasWaited;
-
     boolean hasLeft;
 
-    public QueueWorker(String group) {
+    public QueueWorker(String group, String memberId) {
         this.group = group;
+        this.id = idOf(group, memberId);
     }
 
-    /**
-     * Whether its application is likely to get the next reply, and that alone. A client asks all its nodes at once, and asks again only
-     * while none has given it anything. So a claim that has waited may be stale, and a session's first ones race with other nodes'. Nodes
-     * sit out different numbers of those.
-     */
-    boolean isAttentive(int nodeId) {
-        return (claim != null && !claim.mayWait) || (!hasWaited && turns > 1 + nodeId % 4);
+    /** The same on every node. A string, since a hash table stays quick under keys that were chosen to collide only if it can sort them. */
+    public static String idOf(String group, String memberId) {
+        return group.length() + ":" + group + memberId;
+    }
+
+    @Nullable
+    Claim openClaim() {
+        return claim == null || claim.grant().isDone() ? null : claim;
+    }
+
+    boolean holdsLocks() {
+        return queues.values().stream().anyMatch(queue -> queue.deliveries.hasLocksOf(this));
     }
 }

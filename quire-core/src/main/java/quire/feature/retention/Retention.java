@@ -48,6 +48,7 @@ public final class Retention implements JournalPart {
     private final Network network;
     private final LimitCheck limitCheck;
     private final RetentionSchedule schedule;
+    private final AwaitedLetters letters;
     private final HistoryTrimmer history;
     private final SealedPieceTrimmer sealed;
 
@@ -67,7 +68,8 @@ public final class Retention implements JournalPart {
         this.network = network;
         this.limitCheck = limitCheck;
         this.schedule = new RetentionSchedule(replica, journal::nowMillis, catalog);
-        this.history = new HistoryTrimmer(journal, catalog, limitCheck);
+this.letters = new AwaitedLetters(node, journal, network);
+        this.history = new HistoryTrimmer(journal, catalog, limitCheck, letters);
         this.sealed = new SealedPieceTrimmer(node, journal, network, searches);
     }
 
@@ -249,6 +251,7 @@ public final class Retention implements JournalPart {
 
     private CompletableFuture<Outcome> commit(CompletableFuture<List<Due<Payload.Trim>>> located, ControlLog log) {
         return located.thenComposeAsync(limitCheck::stillDue, node.engine())
+.thenApply(trims -> trims.stream().filter(trim -> letters.allowTrim(trim.partitionId(), trim.startOffset(), log)).toList())
                 .thenCompose(trims -> trims.isEmpty()
                         ? WatchedFuture.completedFuture(Outcome.OK)
                         : log.appendControl(new Payload.Trims(trims)));

@@ -5,7 +5,7 @@
  * <p>It belongs to the engine thread, except for {@code TrimPoint.locate}, which
  * blocks on the disk.
  */
-@UsesFeatures({"compaction", "producers", "tiering"})
+@UsesFeatures({"compaction", "producers", "queues", "tiering"})
 package quire.feature.retention;
 
 import quire.spi.UsesFeatures;

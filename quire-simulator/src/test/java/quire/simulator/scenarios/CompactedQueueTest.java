@@ -1,5 +1,10 @@
 package quire.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import quire.simulator.TransactionalProducer;
+import quire.model.metadata.TenantId;
+import quire.feature.queues.delivery.QueueSettings;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -49,6 +54,45 @@ class CompactedQueueTest {
             assertThat(readAfter(ofSeconds(10))).containsExactly("a=1", "a=", "b=3");
             order(QueueOrder.Verb.DROP);
             assertThat(readAfter(ofSeconds(10))).containsExactly("b=3");
+        }
+
+        @Test
+        void bundledJobsStayWhileThoseBetweenThemGo() {
+            configureGroup(QueueSettings.DEAD_LETTER_TOPIC, "acme.missing");
+            order(QueueOrder.Verb.START);
+            write(IntStream.range(0, 500).mapToObj(i -> "key=" + i).toArray(String[]::new));
+            take();
+            say(0, 200, Acknowledgement.Type.REJECT);
+            say(200, 300, Acknowledgement.Type.ACCEPT);
+            say(300, 500, Acknowledgement.Type.REJECT);
+
+            compactPromptly();
+
+            assertThat(readAfter(ofSeconds(30))).hasSize(400);
+        }
+
+        @ParameterizedTest
+        @CsvSource({"read_uncommitted, 1", "read_committed, 0"})
+        void anAbortedJobThatIsCleanedAwayCountsAsExpiredIfItsQueueWantedIt(String isolation, long expired) {
+            configureGroup(QueueSettings.ISOLATION, isolation);
+            order(QueueOrder.Verb.START);
+            var till = new TransactionalProducer(cluster, "acme.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
+            cluster.await(till.init());
+            cluster.await(till.write(orders, "a=1"));
+            cluster.await(till.end(false));
+            cluster.runFor(ofSeconds(1));
+            write("b=1");
+            take();
+            say(1, 3, Acknowledgement.Type.ACCEPT);
+
+            compactPromptly();
+
+            assertThat(readAfter(ofSeconds(10))).containsExactly("b=1");
+            assertThat(order(QueueOrder.Verb.DESCRIBE).totals().expired()).isEqualTo(expired);
+        }
+
+        private void configureGroup(String name, String value) {
+            cluster.administer(new AdminCommand.ConfigureGroup("acme.workers", TenantId.NONE, Map.of(name, value), List.of()));
         }
 
         @Test
@@ -133,7 +177,7 @@ class CompactedQueueTest {
     }
 
     private abstract static class Story extends MovedPartitionStory {
-        final QueueWorker worker = new QueueWorker("acme.workers");
+        final QueueWorker worker = new QueueWorker("acme.workers", "member");
 
         Story(Blueprint blueprint) {
             super(blueprint);

@@ -38,22 +38,7 @@ import quire.simulator.SimulatedPartition;
 import quire.spi.BucketSettings;
 import quire.spi.ReadBarrier;
 
-class QueueTest {
-    private SimulatedCluster cluster;
-    private SimulatedPartition jobs;
-    private QueueWorker worker = new QueueWorker("g");
-
-    QueueTest() {
-        startOn(SimulatedCluster.withNodes(4));
-    }
-
-    private void startOn(Blueprint blueprint) {
-        cluster = blueprint.start();
-        jobs = cluster.createPartition("jobs");
-        jobs.fill(3);
-        assertThat(order("g", 1, QueueOrder.Verb.START).result()).isEqualTo(QueueResult.OK);
-    }
-
+class QueueTest extends QueueStory {
     @Test
     void plannedHandoverWaitsForAJobOfASecondAndLendsNothingMeanwhile() {
         SimulatedNode leader = jobs.leader();
@@ -61,10 +46,10 @@ class QueueTest {
         leader.setDuty(NodeInfo.Duty.MAINTENANCE);
         cluster.runFor(ofSeconds(1));
 
-        assertThat(take(new QueueWorker("g"), 1)).isEmpty();
+        assertThat(take(new QueueWorker("g", "member"), 1)).isEmpty();
         assertThat(say(0, 1, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.OK);
         jobs.awaitLeaderOtherThan(leader);
-        assertThat(take(new QueueWorker("g"), 9)).containsExactly("1#1", "2#1");
+        assertThat(take(new QueueWorker("g", "member"), 9)).containsExactly("1#1", "2#1");
     }
 
     @Test
@@ -87,7 +72,7 @@ class QueueTest {
         take(worker, 3);
         ReadBarrier barrier = jobs.leader().broker().barrier();
         var waiting = new Claim(List.of(jobs.id()), 1, true, barrier.moment());
-        desk().claim(new QueueWorker("g"), waiting);
+        desk().claim(new QueueWorker("g", "member"), waiting);
         cluster.runFor(ofSeconds(1));
         long beforeTheWrite = barrier.moment();
 
@@ -102,7 +87,7 @@ class QueueTest {
         take(worker, 3);
         desk().leave(worker);
 
-        assertThat(take(new QueueWorker("g"), 3)).containsExactly("0#2");
+        assertThat(take(new QueueWorker("g", "member"), 3)).containsExactly("0#2");
     }
 
     @Test
@@ -111,7 +96,7 @@ class QueueTest {
         cluster.runFor(ofSeconds(40));
         desk().leave(worker);
 
-        assertThat(take(new QueueWorker("g"), 1)).containsExactly("0#1");
+        assertThat(take(new QueueWorker("g", "member"), 1)).containsExactly("0#1");
         assertThat(unsent.trySend()).isFalse();
     }
 
@@ -190,7 +175,7 @@ class QueueTest {
         say(0, 1, Acknowledgement.Type.ACCEPT);
         leader.kill();
         jobs.awaitLeaderOtherThan(leader);
-        worker = new QueueWorker("g");
+        worker = new QueueWorker("g", "member");
 
         assertThat(say(0, 1, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.NOT_LEADER);
         assertThat(say(1, 2, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.NOT_LOCKED);
@@ -200,7 +185,7 @@ class QueueTest {
     void delayedQueueExaminesAMessageThatCameWhileNoFetchWaited() {
         configure(QueueSettings.DELAYS, "true");
         configure(QueueSettings.LOCK_MS, "3600000");
-        desk().attach(new UndelayingHost(Runnable::run));
+        desk().attach(new Host());
         take(worker, 3);
         cluster.runFor(ofSeconds(1));
         assertThat(take(worker, 3)).hasSize(3);
@@ -245,18 +230,6 @@ class QueueTest {
     }
 
     @Test
-    void lastDeliveryIsKeptFromAFirstFetchThatRacesWithOtherNodes() {
-        configure(QueueSettings.MAX_DELIVERIES, "2");
-        takeAndLeave();
-
-        assertThat(takeWaiting(worker, ofSeconds(1))).isEmpty();
-        assertThat(Stream.generate(() -> takeWaiting(worker, ofSeconds(1)))
-                        .limit(4)
-                        .flatMap(List::stream))
-                .startsWith("0#2");
-    }
-
-    @Test
     void unfinishedMessagesAreBoundedByTheNodesHeaps() {
         // Heaps of 2 MB leave a tenant the least that it gets in a journal.
         startOn(SimulatedCluster.withNodes(3).maxProducers(1000));
@@ -264,7 +237,7 @@ class QueueTest {
         int taken = 0;
         for (String group : List.of("a", "b", "c")) {
             order(group, 1, QueueOrder.Verb.START);
-            taken += take(new QueueWorker(group), 4096).size();
+            taken += take(new QueueWorker(group, "member"), 4096).size();
         }
 
         assertThat(taken).isBetween(7000, (256 << 10) / Range.BYTES);
@@ -282,9 +255,6 @@ class QueueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each unfinished message takes memory, and a tenant's is bounded",
-            withExceptions = AssertionError.class)
     void anyNumberOfMessagesThatCannotFinishKeepNoNewOneOut() {
         startOn(SimulatedCluster.withNodes(3).maxProducers(1000));
         configure(QueueSettings.DEAD_LETTER_TOPIC, "missing");
@@ -296,84 +266,4 @@ class QueueTest {
         }
     }
 
-    private record UndelayingHost(Executor parser) implements QueueHost {
-        @Override
-        public long wallMillis() {
-            return 1;
-        }
-
-        @Override
-        public Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset) {
-            var timestamps = new Timestamps();
-            LongStream.range(fromOffset, batches.getLast().endOffset()).forEach(offset -> timestamps.add(offset, 0));
-            return timestamps;
-        }
-
-        @Override
-        public QueueHost.Letters deadLettersOf(
-                List<BatchBytes> batches, List<Range> dying, Aborts aborts, QueueHost.Postmark postmark) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void charge(String tenant, long readBytes, long writtenBytes) {}
-
-        @Override
-        public int debtMillis(String tenant) {
-            return 0;
-        }
-    }
-
-    private List<String> takeAndLeave() {
-        var passing = new QueueWorker("g");
-        List<String> taken = take(passing, 9);
-        desk().leave(passing);
-        return taken;
-    }
-
-    private QueueDesk desk() {
-        return jobs.leader().broker().service(QueueDesk.class);
-    }
-
-    private void configure(String name, String value) {
-        cluster.administer(new AdminCommand.ConfigureGroup("g", TenantId.NONE, Map.of(name, value), List.of()));
-        cluster.await(jobs.leader().broker().sync());
-    }
-
-    private QueueStatus order(String group, long ticket, QueueOrder.Verb verb) {
-        return requireNonNull(cluster.await(desk().order(group, ticket, List.of(new QueueOrder(jobs.id(), verb, 0))))
-                .get(jobs.id()));
-    }
-
-    private Claim.Grant claim(QueueWorker by, int most) {
-        var claim = new Claim(List.of(jobs.id()), most, false, 0);
-        desk().claim(by, claim);
-        return cluster.await(claim.grant());
-    }
-
-    /** Each as its offset and its count of deliveries. */
-    private List<String> take(QueueWorker by, int most) {
-        return send(claim(by, most));
-    }
-
-    private List<String> takeWaiting(QueueWorker by, Duration patience) {
-        var claim = new Claim(List.of(jobs.id()), 9, true, 0);
-        desk().claim(by, claim);
-        cluster.runFor(patience);
-        claim.withdraw();
-        return send(claim.grant().join());
-    }
-
-    private static List<String> send(Claim.Grant grant) {
-        return grant.loans().stream()
-                .filter(loan -> loan.lease().trySend())
-                .flatMap(loan -> loan.lease().deliveries().stream())
-                .flatMap(run ->
-                        LongStream.range(run.from(), run.to()).mapToObj(offset -> offset + "#" + run.deliveries()))
-                .toList();
-    }
-
-    private QueueResult say(long from, long to, Acknowledgement.Type type) {
-        return cluster.await(desk().acknowledge(worker, jobs.id(), List.of(new Acknowledgement(from, to, type))));
-    }
 }

@@ -66,7 +66,7 @@ class SharePartitionComparisonTest {
             this.random = new Random(seed);
             this.kafkas = kafkas;
             this.quires = new Deliveries(
-                    new QueueRow("group", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0),
+                    new QueueRow("group", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()),
                     QueueSettings.of(
                             Map.of(QueueSettings.BACKOFF_MS, "0", QueueSettings.MAX_DELIVERIES, "" + maxDeliveries)),
                     0);
@@ -87,7 +87,7 @@ class SharePartitionComparisonTest {
                     quires.releaseAllOf(worker, 0);
                     holders.values().removeIf(worker::equals);
                 }
-                quires.bury(0, endOffset, Fate.DROPPED);
+                quires.dying().bury(0, endOffset, Fate.DROPPED);
                 assertThat(quires.startOffset())
                         .as("the start at step %d of seed %d", step, seed)
                         .isEqualTo(kafkas.startOffset());
@@ -97,8 +97,13 @@ class SharePartitionComparisonTest {
 
         private void fetch(String worker) {
             int most = quires.readyCount() > 0 ? 1 : random.nextInt(1, 8);
-            var lease = new Lease(worker, 1000, () -> 0);
-            quires.lock(lease, most, true, Deliveries.MAX_UNFINISHED, new Window(0, endOffset), OffsetGaps.NONE);
+            var lease = new Lease(worker, 1000, () -> 0, true);
+var window = new Window(0, endOffset);
+if (quires.isSuspectNext(window)) {
+quires.lockSuspect(lease, window);
+} else {
+quires.lock(lease, most, true, Deliveries.MAX_UNFINISHED, window, OffsetGaps.NONE);
+}
             assertThat(lease.trySend()).isTrue();
             Map<Long, Integer> lent = new TreeMap<>();
             lease.deliveries()

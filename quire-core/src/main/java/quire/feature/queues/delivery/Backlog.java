@@ -1,5 +1,8 @@
 package quire.feature.queues.delivery;
 
+import quire.feature.queues.state.Fate;
+import java.util.ArrayList;
+import java.util.List;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 
@@ -27,6 +30,10 @@ final class Backlog {
         return Math.min(ready.firstOffsetOr(Long.MAX_VALUE), waiting.firstOffsetOr(Long.MAX_VALUE));
     }
 
+    long firstReadyOffset() {
+        return ready.firstOffsetOr(Long.MAX_VALUE);
+    }
+
     void add(Range range, long nowMillis) {
         if (range.dueMillis() > nowMillis) {
             waiting.add(range.from(), range.to(), new Wait(range.deliveries(), range.dueMillis()));
@@ -39,6 +46,13 @@ final class Backlog {
     void remove(long from, long to) {
         ready.remove(from, to);
         waiting.remove(from, to);
+    }
+
+    List<Range> removeAll() {
+        List<Range> all = new ArrayList<>();
+        ready.remove(0, Long.MAX_VALUE).forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), 0)));
+        waiting.remove(0, Long.MAX_VALUE).forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value().deliveries(), run.value().dueMillis())));
+        return all;
     }
 
     void advanceTo(long nowMillis) {

@@ -1,9 +1,12 @@
 package quire.feature.queues.delivery;
 
+import java.util.function.BooleanSupplier;
+import quire.feature.queues.state.QueueState;
+import quire.feature.queues.delivery.Locks.Lock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
@@ -24,6 +27,8 @@ import quire.model.OffsetGaps;
  * </pre>
  *
  * <p>Messages that keep failing are ready or waiting in a backlog of their own. They take turns with the others, and none of their room.
+ * So are <b>suspects</b>, whose next delivery is their last and whose previous one ended in silence. Silence kills a message only under an
+ * {@linkplain Lease#Lease isolated lease}, since otherwise it may have lain unread, or beside another that ended the worker.
  */
 public final class Deliveries {
     /** They may lie anywhere, so one that is stuck holds up no other. */
@@ -31,36 +36,28 @@ public final class Deliveries {
 
     public static final long NEVER = Long.MAX_VALUE;
 
-    /** @param renewedUntilMillis 0 until it is renewed */
-    private record Lock(Lease lease, int deliveries, long renewedUntilMillis) {
-        long expiryMillis(long nowMillis) {
-            return Math.max(renewedUntilMillis, lease.expiryMillis(nowMillis));
-        }
-    }
+private enum Failure {RELEASED, EXPIRED, LEFT}
 
-    private final String group;
-    private final long generation;
-
+    private final PendingChanges changes;
     private final Backlog usual = new Backlog();
-    private final Backlog failing = new Backlog();
-    private final OffsetMap<Lock> locked = new OffsetMap<>();
-    private final OffsetMap<Fate> dying = new OffsetMap<>();
-    private List<Range> changes = new ArrayList<>();
+    private final Backlog suspects = new Backlog();
+    private final FailingMessages failing;
+    private final Locks locked = new Locks();
+    private final DyingMessages dying;
     private QueueSettings settings;
     private long nextOffset;
     private Delays delays;
-    private boolean hasChanged;
-    private long expiryMillis = NEVER;
     private boolean isTurnOfFailing;
-    private long nextFailingOffset;
 
     public Deliveries(QueueRow row, QueueSettings settings, long nowMillis) {
-        this.group = row.group();
-        this.generation = row.generation();
+        this.changes = new PendingChanges(row);
+        this.failing = new FailingMessages(changes, nowMillis);
+        this.dying = new DyingMessages(changes);
         this.settings = settings;
         this.nextOffset = row.nextOffset();
         this.delays = row.delays();
-        row.unfinished().forEach(range -> place(range, nowMillis));
+        row.unfinished().forEach(range -> place(range, true, nowMillis));
+        row.bundles().forEach(bundle -> (bundle.isDying() ? dying.line : failing.line).bundles.put(bundle));
     }
 
     public void configure(QueueSettings latest) {
@@ -83,21 +80,20 @@ public final class Deliveries {
     public long startOffset() {
         long start =
                 delays.isEmpty() ? nextOffset : delays.stretches().getFirst().from();
-        start = Math.min(start, Math.min(usual.firstOffset(), failing.firstOffset()));
-        return Math.min(start, Math.min(locked.firstOffsetOr(start), dying.firstOffsetOr(start)));
+        return LongStream.of(usual.firstOffset(), suspects.firstOffset(), failing.firstOffset(), locked.firstOffset(), dying.firstOffset()).reduce(start, Math::min);
     }
 
     /** {@link Long#MAX_VALUE} if none is ready. */
     public long firstReadyOffset() {
-        return Math.min(usual.ready.firstOffsetOr(Long.MAX_VALUE), failing.ready.firstOffsetOr(Long.MAX_VALUE));
+        return Math.min(usual.firstReadyOffset(), Math.min(suspects.firstReadyOffset(), failing.firstReadyOffset()));
     }
 
-    public long firstDyingOffset() {
-        return dying.firstOffsetOr(Long.MAX_VALUE);
+    public DyingMessages dying() {
+        return dying;
     }
 
     public long readyCount() {
-        return usual.ready.count() + failing.ready.count();
+        return usual.ready.count() + suspects.ready.count() + failing.readyCount();
     }
 
     /** Without those that keep failing. */
@@ -106,25 +102,34 @@ public final class Deliveries {
     }
 
     public long waitingCount() {
-        return usual.waiting.count() + failing.waiting.count();
+        return usual.count() + suspects.count() + failing.count() - readyCount();
     }
 
     public long lockedCount() {
         return locked.count();
     }
 
-    public long dyingCount() {
-        return dying.count();
-    }
-
     /** Without those that stretches stand for. */
     public long unfinishedCount() {
-        return usual.count() + failing.count() + locked.count() + dying.count();
+        return usual.count() + suspects.count() + failing.count() + locked.count() + dying.count();
+    }
+
+    /** See {@link QueueState#weightOf}. */
+    public long weight(String group) {
+        long loose = unfinishedCount() - failing.line.bundles.count() - dying.line.bundles.count();
+        return QueueState.weightOf(group, loose, delays, failing.line.bundles.weight() + dying.line.bundles.weight());
+    }
+
+    /** Puts the messages that keep failing into bundles, if they are many. */
+    public void bundleFailing(BooleanSupplier isShortOfRoom) {
+        if (failing.backlog.count() >= BundleLine.STEP) {
+            failing.bundleIfMany(isShortOfRoom.getAsBoolean());
+        }
     }
 
     /** How many more messages {@link #MAX_UNFINISHED} allows. Those that may never finish don't count. */
     public long room() {
-        return MAX_UNFINISHED - usual.count() - locked.count();
+        return MAX_UNFINISHED - usual.count() - suspects.count() - locked.count();
     }
 
     /** Names the messages that keep failing, or is empty. */
@@ -147,7 +152,7 @@ public final class Deliveries {
 
     /** No lock runs out, and no wait ends, before this time. */
     public long dueMillis() {
-        return Math.min(expiryMillis, Math.min(usual.dueMillis(), failing.dueMillis()));
+        return Math.min(Math.min(locked.expiryMillis(), suspects.dueMillis()), Math.min(usual.dueMillis(), failing.dueMillis()));
     }
 
     /** Whether new messages become ready only through a {@link DelaySweep}. */
@@ -155,23 +160,32 @@ public final class Deliveries {
         return settings.delaysDelivery() || !delays.isEmpty();
     }
 
-    /** Whether a message that is first in line dies if its next delivery fails. */
-    public boolean isLastChanceNext() {
-        return Stream.of(usual, failing)
-                .anyMatch(backlog -> backlog.ready.firstAfter(0) instanceof OffsetMap.Run<Integer> run
-                        && run.value() > 0
-                        && settings.isLast(run.value() + 1));
+    public boolean hasReadySuspect() {
+        return !suspects.ready.isEmpty();
+    }
+
+    public boolean isSuspectNext(Window window) {
+        return locked.count() < settings.maxLocks()
+                && suspects.ready.firstWithin(window.from(), window.to()) instanceof OffsetMap.Run<Integer> run
+                && usual.ready.firstWithin(window.from(), run.from()) == null;
+    }
+
+    public void lockSuspect(Lease lease, Window window) {
+        if (suspects.ready.firstWithin(window.from(), window.to()) instanceof OffsetMap.Run<Integer> run) {
+            suspects.remove(run.from(), run.from() + 1);
+            lend(lease, run.from(), run.from() + 1, run.value() + 1);
+        }
     }
 
     /**
-     * Locks the oldest messages that may be delivered, or every other time one that keeps failing.
+     * Locks the oldest messages that may be delivered, or every other time one that keeps failing. It leaves suspects.
      *
      * @param mayGoAlone whether the reply may be given over to one message
      * @param room how many new messages may be examined
      */
     public void lock(Lease lease, int most, boolean mayGoAlone, long room, Window window, OffsetGaps gaps) {
         long wanted = Math.min(most, settings.maxLocks() - locked.count());
-        OffsetMap.Run<Integer> retried = mayGoAlone && wanted > 0 ? nextFailing(window) : null;
+        OffsetMap.Run<Integer> retried = mayGoAlone && wanted > 0 ? failing.next(window, room > 0 || locked.count() < BundleLine.STEP) : null;
         if (retried == null || !isTurnOfFailing) {
             lockUsual(lease, wanted, mayGoAlone, room, window, gaps);
         }
@@ -179,15 +193,9 @@ public final class Deliveries {
             isTurnOfFailing = true;
         } else if (retried != null) {
             isTurnOfFailing = false;
-            nextFailingOffset = retried.from() + 1;
-            failing.ready.remove(retried.from(), nextFailingOffset);
-            lend(lease, retried.from(), nextFailingOffset, Math.min(retried.value() + 1, QueueSettings.UNLIMITED - 1));
+            failing.take(retried.from());
+            lend(lease, retried.from(), retried.from() + 1, Math.min(retried.value() + 1, QueueSettings.UNLIMITED - 1));
         }
-    }
-
-    private OffsetMap.@Nullable Run<Integer> nextFailing(Window window) {
-        var next = failing.ready.firstWithin(Math.max(window.from(), nextFailingOffset), window.to());
-        return next != null ? next : failing.ready.firstWithin(window.from(), window.to());
     }
 
     private void lockUsual(Lease lease, long wanted, boolean mayGoAlone, long room, Window window, OffsetGaps gaps) {
@@ -215,9 +223,8 @@ public final class Deliveries {
     }
 
     private void lend(Lease lease, long from, long to, int delivery) {
-        locked.add(from, to, new Lock(lease, delivery, 0));
+        locked.add(from, to, lease, delivery);
         lease.add(new Lease.Delivery(from, to, delivery), settings.goesAlone(delivery));
-        expiryMillis = Math.min(expiryMillis, lease.earliestExpiryMillis());
     }
 
     /**
@@ -227,83 +234,63 @@ public final class Deliveries {
      */
     public boolean acknowledge(Object worker, List<Acknowledgement> acknowledgements, long nowMillis) {
         for (Acknowledgement each : acknowledgements) {
-            if (!holdsAll(worker, each.from(), each.to())) {
+            if (!locked.areAllHeldBy(worker, each.from(), each.to())) {
                 return false;
             }
         }
         for (Acknowledgement each : acknowledgements) {
             for (OffsetMap.Run<Lock> run : locked.remove(each.from(), each.to())) {
-                Lock lock = run.value();
                 switch (each.type()) {
-                    case GAP -> record(Range.finished(run.from(), run.to(), Fate.SKIPPED));
-                    case ACCEPT -> record(Range.finished(run.from(), run.to(), Fate.ACCEPTED));
-                    case RELEASE -> retry(run, false, nowMillis);
-                    case REJECT ->
-                        change(new Range(run.from(), run.to(), Fate.REJECTED, lock.deliveries(), 0), nowMillis);
-                    case RENEW ->
-                        locked.add(
-                                run.from(),
-                                run.to(),
-                                new Lock(lock.lease(), lock.deliveries(), nowMillis + settings.lockMillis()));
+                    case GAP -> changes.add(Range.finished(run.from(), run.to(), Fate.SKIPPED));
+                    case ACCEPT -> changes.add(Range.finished(run.from(), run.to(), Fate.ACCEPTED));
+                    case RELEASE -> retry(run, Failure.RELEASED, nowMillis);
+                    case REJECT -> change(new Range(run.from(), run.to(), Fate.REJECTED, run.value().deliveries(), 0), false, nowMillis);
+                    case RENEW -> locked.renew(run, nowMillis + settings.lockMillis());
                 }
             }
         }
         return true;
     }
 
-    private boolean holdsAll(Object worker, long from, long to) {
-        for (long offset = from; offset < to; ) {
-            OffsetMap.Run<Lock> run = locked.firstAfter(offset);
-            if (run == null
-                    || run.from() > offset
-                    || !run.value().lease().isHeldBy(worker)
-                    || !run.value().lease().wasSent()) {
-                return false;
-            }
-            offset = run.to();
-        }
-        return true;
+    private void retry(OffsetMap.Run<Lock> run, Failure failure, long nowMillis) {
+        int deliveries = run.value().deliveries();
+        boolean isSilent = failure != Failure.RELEASED;
+        boolean counts = !(isSilent && isLastAfter(deliveries - 1)) || run.value().lease().isIsolated();
+        long backoffMillis = settings.backoffMillisAfter(deliveries, failure == Failure.LEFT, run.from() + 31 * nowMillis);
+        long dueMillis = backoffMillis == 0 ? 0 : nowMillis + backoffMillis;
+        change(
+                counts && settings.isLast(deliveries)
+                        ? new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0)
+                        : new Range(run.from(), run.to(), Fate.AVAILABLE, counts ? deliveries : deliveries - 1, dueMillis),
+                isSilent,
+                nowMillis);
     }
 
-    private void retry(OffsetMap.Run<Lock> run, boolean hasLeft, long nowMillis) {
-        int deliveries = run.value().deliveries();
-        long backoffMillis = settings.backoffMillisAfter(deliveries, hasLeft, run.from() + 31 * nowMillis);
-        change(
-                settings.isLast(deliveries)
-                        ? new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0)
-                        : new Range(
-                                run.from(),
-                                run.to(),
-                                Fate.AVAILABLE,
-                                deliveries,
-                                backoffMillis == 0 ? 0 : nowMillis + backoffMillis),
-                nowMillis);
+    /** A group whose limit is one wants no message twice, whatever became of it. */
+    private boolean isLastAfter(int deliveries) {
+        return deliveries > 0 && settings.isLast(deliveries + 1);
     }
 
     /** The part of a lease from an offset on didn't get into its reply, so it hasn't been delivered. */
     public void giveBack(Lease lease, long fromOffset) {
-        for (Lease.Delivery delivery : lease.deliveries()) {
-            for (OffsetMap.Run<Lock> run : locked.remove(Math.max(fromOffset, delivery.from()), delivery.to())) {
-                if (run.value().lease() == lease) {
-                    undo(run);
-                } else {
-                    locked.add(run.from(), run.to(), run.value());
-                }
-            }
-        }
+        locked.removeFrom(fromOffset, lease).forEach(this::undo);
     }
 
     private void undo(OffsetMap.Run<Lock> run) {
         int deliveries = run.value().deliveries() - 1;
-        backlogAfter(deliveries).ready.add(run.from(), run.to(), deliveries);
+        backlogAfter(deliveries, run.value().lease().isIsolated()).ready.add(run.from(), run.to(), deliveries);
     }
 
-    private Backlog backlogAfter(int deliveries) {
-        return deliveries < QueueSettings.USUAL_DELIVERIES ? usual : failing;
+    private Backlog backlogAfter(int deliveries, boolean wasSilent) {
+        if (wasSilent && isLastAfter(deliveries)) {
+            return suspects;
+        }
+        return deliveries < QueueSettings.USUAL_DELIVERIES ? usual : failing.backlog;
     }
 
     private void removeUnlocked(long from, long to) {
         usual.remove(from, to);
+        suspects.remove(from, to);
         failing.remove(from, to);
         dying.remove(from, to);
     }
@@ -314,20 +301,20 @@ public final class Deliveries {
             nextOffset = Math.max(nextOffset, to);
             removeUnlocked(from, to);
             locked.remove(from, to);
-            record(Range.finished(from, to, Fate.SKIPPED));
+            changes.add(Range.finished(from, to, Fate.SKIPPED));
         }
     }
 
     public boolean hasLocksOf(Object worker) {
-        return locked.runs().stream().anyMatch(run -> run.value().lease().isHeldBy(worker));
+        return locked.isAnyHeldBy(worker);
     }
 
     /** The worker has gone. Others get its messages at once, unless they keep failing. */
     public void releaseAllOf(Object worker, long nowMillis) {
-        for (OffsetMap.Run<Lock> run : locked.removeIf(lock -> lock.lease().isHeldBy(worker))) {
+        for (OffsetMap.Run<Lock> run : locked.removeAllOf(worker)) {
             run.value().lease().revoke();
             if (run.value().lease().wasSent()) {
-                retry(run, true, nowMillis);
+                retry(run, Failure.LEFT, nowMillis);
             } else {
                 undo(run);
             }
@@ -342,15 +329,10 @@ public final class Deliveries {
     /** Ends the locks and the waits that are due. Returns how many locks have run out. */
     public long advanceTo(long nowMillis) {
         long before = locked.count();
-        for (OffsetMap.Run<Lock> run : locked.removeIf(lock -> lock.expiryMillis(nowMillis) <= nowMillis)) {
-            retry(run, false, nowMillis);
-        }
+        locked.removeExpired(nowMillis).forEach(run -> retry(run, Failure.EXPIRED, nowMillis));
         usual.advanceTo(nowMillis);
+        suspects.advanceTo(nowMillis);
         failing.advanceTo(nowMillis);
-        expiryMillis = locked.runs().stream()
-                .mapToLong(run -> run.value().expiryMillis(nowMillis))
-                .min()
-                .orElse(NEVER);
         return before - locked.count();
     }
 
@@ -360,64 +342,46 @@ public final class Deliveries {
         delays = delays.from(startOffset);
         if (unfinishedCount() > locked.count()) {
             removeUnlocked(0, startOffset);
+failing.line.bundles.removeBefore(startOffset);
+dying.line.bundles.removeBefore(startOffset);
         }
-    }
-
-    /** The first part of a range, from an offset on, that hasn't been buried. */
-    public Optional<Range> stillDying(Range range, long fromOffset) {
-        return Optional.ofNullable(dying.firstWithin(Math.max(range.from(), fromOffset), range.to()))
-                .map(run -> new Range(run.from(), run.to(), range.fate(), range.deliveries(), 0));
     }
 
     /** Makes dying messages ready again. */
     public void revive(Range range, long nowMillis) {
-        for (OffsetMap.Run<Fate> run : dying.remove(range.from(), range.to())) {
-            change(new Range(run.from(), run.to(), Fate.AVAILABLE, range.deliveries(), 0), nowMillis);
+        for (Range part : dying.remove(range.from(), range.to())) {
+            change(new Range(part.from(), part.to(), Fate.AVAILABLE, part.deliveries(), 0), false, nowMillis);
         }
-    }
-
-    /** Finishes dying messages, and returns how many. */
-    public long bury(long from, long to, Fate fate) {
-        long before = dying.count();
-        dying.remove(from, to).forEach(run -> record(Range.finished(run.from(), run.to(), fate)));
-        return before - dying.count();
     }
 
     /** Takes on one step of a sweep, which has examined new messages up to an offset. */
     void admit(List<Range> admitted, long examinedOffset, Delays remaining, long nowMillis) {
         skip(nextOffset, examinedOffset);
-        admitted.forEach(range -> change(range, nowMillis));
+        admitted.forEach(range -> change(range, false, nowMillis));
         delays = remaining;
-        hasChanged = true;
+        changes.noteNewDelays();
     }
 
-    private void change(Range range, long nowMillis) {
-        place(range, nowMillis);
-        record(range);
+    private void change(Range range, boolean wasSilent, long nowMillis) {
+        place(range, wasSilent, nowMillis);
+        changes.add(range);
     }
 
-    private void place(Range range, long nowMillis) {
+    /** @param wasSilent whether its last delivery may have ended without a word from its worker */
+    private void place(Range range, boolean wasSilent, long nowMillis) {
         if (range.fate().isDying()) {
-            dying.add(range.from(), range.to(), range.fate());
+            dying.add(range);
         } else {
-            backlogAfter(range.deliveries()).add(range, nowMillis);
+            backlogAfter(range.deliveries(), wasSilent).add(range, nowMillis);
         }
     }
 
-    private void record(Range range) {
-        changes.add(range);
-        hasChanged = true;
-    }
-
     public boolean hasChanged() {
-        return hasChanged;
+        return changes.hasChanged();
     }
 
     /** All that has changed since the last call. The caller must append it. */
     public QueueEntry.UpdateQueue takeUpdate(long pieceId) {
-        var update = new QueueEntry.UpdateQueue(pieceId, group, generation, nextOffset, changes, delays);
-        changes = new ArrayList<>();
-        hasChanged = false;
-        return update;
+        return changes.take(pieceId, nextOffset, delays);
     }
 }

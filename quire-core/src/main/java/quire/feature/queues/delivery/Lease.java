@@ -19,13 +19,18 @@ public final class Lease {
     private final Object holder;
     private final int lockMillis;
     private final LongSupplier clock;
+private final boolean isIsolated;
     private final AtomicLong sentMillis = new AtomicLong(UNSENT);
     private final List<Delivery> deliveries = new ArrayList<>(1);
     private int count;
     private boolean isAlone;
 
-    /** @param clock gives the journal's time, on any thread */
-    public Lease(Object holder, int lockMillis, LongSupplier clock) {
+    /**
+     * @param clock gives the journal's time, on any thread
+     * @param isIsolated whether its holder has nothing else, from any node
+     */
+    public Lease(Object holder, int lockMillis, LongSupplier clock, boolean isIsolated) {
+this.isIsolated = isIsolated;
         this.holder = holder;
         this.lockMillis = lockMillis;
         this.clock = clock;
@@ -59,6 +64,10 @@ public final class Lease {
         count += (int) (delivery.to() - delivery.from());
         isAlone = goesAlone;
     }
+
+    boolean isIsolated() {
+return isIsolated;
+}
 
     boolean isHeldBy(Object worker) {
         return holder == worker;

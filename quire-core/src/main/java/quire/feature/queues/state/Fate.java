@@ -14,9 +14,9 @@ public enum Fate implements Coded {
     DEAD_LETTERED(4),
     /** It died, and its group has no dead-letter topic. */
     DROPPED(5),
-    /** The offset holds no message, or one that a {@link Stretch} now stands for. */
+    /** The offset holds no message, or one that a {@link Stretch} or a {@link Bundle} now stands for. */
     SKIPPED(6),
-    /** Only in an update: a sweep has made a skipped message available. */
+    /** Only in an update: a skipped message is available again. */
     ADMITTED(7);
 
     private final int code;

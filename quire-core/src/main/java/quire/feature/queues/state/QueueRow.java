@@ -1,5 +1,6 @@
 package quire.feature.queues.state;
 
+import java.util.function.LongUnaryOperator;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -10,8 +11,9 @@ import quire.model.codec.Since;
  *
  * @param generation the ticket with which it was started or last reset
  * @param ticket the highest that it has seen. See {@link QueueEntry}.
- * @param nextOffset every message before it is finished, unless a range or a stretch says otherwise
+ * @param nextOffset every message before it is finished, unless a range, a stretch or a bundle says otherwise
  * @param sparedUntilMillis 0, or see {@link QueueEntry.NoteUnattended}
+ * @param bundles in the order of their numbers
  */
 public record QueueRow(
         String group,
@@ -21,27 +23,29 @@ public record QueueRow(
         List<Range> unfinished,
         Delays delays,
         Totals totals,
-        @Since(2) long sparedUntilMillis) {
+        @Since(2) long sparedUntilMillis,
+@Since(2) List<Bundle> bundles) {
     /** The same with its times counted from another origin. One that has passed becomes 0. */
     QueueRow retimed(long oldNowMillis, long newNowMillis) {
+        LongUnaryOperator retime = millis -> millis > oldNowMillis ? millis - oldNowMillis + newNowMillis : 0;
+List<Bundle> line = bundles.stream().map(each -> each.dueAt(retime.applyAsLong(each.dueMillis()))).toList();
         List<Range> ranges = unfinished.stream()
                 .map(each -> new Range(
                         each.from(),
                         each.to(),
                         each.fate(),
                         each.deliveries(),
-                        each.dueMillis() > oldNowMillis ? each.dueMillis() - oldNowMillis + newNowMillis : 0))
+                        retime.applyAsLong(each.dueMillis())))
                 .toList();
         long spared = sparedUntilMillis == 0 ? 0 : Math.max(1, sparedUntilMillis - oldNowMillis) + newNowMillis;
-        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals, spared);
+        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals, spared, line);
     }
 
     /** Only what lies before an offset. */
     QueueRow before(long end) {
         List<Range> ranges = unfinished.stream()
                 .filter(each -> each.from() < end)
-                .map(each -> new Range(
-                        each.from(), Math.min(end, each.to()), each.fate(), each.deliveries(), each.dueMillis()))
+                .map(each -> each.between(each.from(), Math.min(end, each.to())))
                 .toList();
         return new QueueRow(
                 group,
@@ -51,7 +55,7 @@ public record QueueRow(
                 ranges,
                 delays.before(end),
                 totals,
-                sparedUntilMillis);
+sparedUntilMillis, bundles.stream().map(each -> each.within(0, end)).filter(each -> each.count() > 0).toList());
     }
 
     void write(ByteWriter out) {
@@ -62,7 +66,7 @@ public record QueueRow(
                 .structs(unfinished, Range::write)
                 .struct(delays, Delays::write)
                 .struct(totals, Totals::write)
-                .int64(sparedUntilMillis);
+                .int64(sparedUntilMillis).structs(bundles, Bundle::write);
     }
 
     static QueueRow read(ByteReader in) {
@@ -74,6 +78,6 @@ public record QueueRow(
                 in.structs(Range::read),
                 in.struct(Delays::read),
                 in.struct(Totals::read),
-                in.int64());
+in.int64(), in.structs(Bundle::read));
     }
 }

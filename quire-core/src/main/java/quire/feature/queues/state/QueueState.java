@@ -1,11 +1,15 @@
 package quire.feature.queues.state;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import quire.model.OffsetGaps;
 
 /** One queue's committed state. {@link QueueRow} explains the fields. */
 public final class QueueState {
     private static final int ROW_BYTES = 96;
+
+    /** A queue with bundles may take so many messages out of them, though there is no room. */
+    private static final int UNBUNDLED_MESSAGES = 128;
 
     private record Status(Fate fate, int deliveries, long dueMillis) {
         static final Status NEW = new Status(Fate.AVAILABLE, 0, 0);
@@ -14,6 +18,7 @@ public final class QueueState {
     private final String group;
     private final long generation;
     private final OffsetMap<Status> unfinished = new OffsetMap<>();
+    private final Bundles bundles = new Bundles();
     private long ticket;
     private long nextOffset;
     private Delays delays;
@@ -36,18 +41,19 @@ public final class QueueState {
         expired = row.totals().expired();
         sparedUntilMillis = row.sparedUntilMillis();
         row.unfinished().forEach(range -> assign(range.from(), range.to(), range));
+        row.bundles().forEach(bundles::put);
     }
 
-    /** The most that a row can come to without examining further messages, since each unfinished one may become a range. */
-    public static long weightOf(String group, long unfinishedMessages, Delays delays) {
+    /** The most that a row can come to without examining further messages, since each unfinished one outside its bundles may become a range. */
+    public static long weightOf(String group, long looseMessages, Delays delays, long bundlesWeight) {
         return ROW_BYTES
                 + group.length()
-                + Range.BYTES * unfinishedMessages
+                + Range.BYTES * Math.max(looseMessages, bundlesWeight == 0 ? 0 : UNBUNDLED_MESSAGES) + bundlesWeight
                 + (long) Stretch.BYTES * delays.stretches().size();
     }
 
     public long weight() {
-        return weightOf(group, unfinished.count(), delays);
+        return weightOf(group, unfinished.count(), delays, bundles.weight());
     }
 
     public String group() {
@@ -59,10 +65,18 @@ public final class QueueState {
     }
 
     public boolean hasDying() {
-        return dying > 0;
+        return dying > 0 || bundles.hasDying();
     }
 
-    /** Whether all the messages between two offsets have been examined, and none is to be delivered. */
+    /** {@link Long#MAX_VALUE} if none is dying. */
+    public long firstDyingOffset() {
+        return LongStream.concat(
+                        unfinished.runs().stream().filter(run -> run.value().fate().isDying()).limit(dying > 0 ? 1 : 0).mapToLong(OffsetMap.Run::from),
+                        bundles.all().stream().filter(Bundle::isDying).mapToLong(Bundle::from))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Whether all the messages between two offsets have been examined, and none is to be delivered, unless from a bundle. */
     public boolean isPastDelivery(long from, long to) {
         for (long at = from; unfinished.firstWithin(at, to) instanceof OffsetMap.Run<Status> run; at = run.to()) {
             if (!run.value().fate().isDying()) {
@@ -85,7 +99,7 @@ public final class QueueState {
                         run.value().deliveries(),
                         run.value().dueMillis()))
                 .toList();
-        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals(), sparedUntilMillis);
+        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals(), sparedUntilMillis, List.copyOf(bundles.all()));
     }
 
     /** False if it has seen that ticket or a later one. */
@@ -101,6 +115,7 @@ public final class QueueState {
         unfinished.add(nextOffset, update.nextOffset(), Status.NEW);
         nextOffset = Math.max(nextOffset, update.nextOffset());
         delays = update.delays().from(startOffset);
+        update.bundles().forEach(bundle -> bundles.put(bundle.within(startOffset, Long.MAX_VALUE)));
         for (Range change : update.changes()) {
             List<OffsetMap.Run<Status>> taken = take(change.from(), change.to());
             if (change.fate() == Fate.ADMITTED) {
@@ -135,7 +150,7 @@ public final class QueueState {
 
     void expireBefore(long startOffset, OffsetGaps gaps) {
         take(0, startOffset).forEach(run -> expired += run.count());
-        expired += gaps.countOutside(nextOffset, startOffset)
+        expired += bundles.removeBefore(startOffset) + gaps.countOutside(nextOffset, startOffset)
                 + delays.count()
                 - delays.from(startOffset).count();
         nextOffset = Math.max(nextOffset, startOffset);

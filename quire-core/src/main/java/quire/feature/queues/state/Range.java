@@ -1,5 +1,6 @@
 package quire.feature.queues.state;
 
+import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -13,6 +14,19 @@ public record Range(long from, long to, Fate fate, int deliveries, long dueMilli
 
     public static Range finished(long from, long to, Fate fate) {
         return new Range(from, to, fate, 0, 0);
+    }
+
+    public static long countOf(List<Range> ranges) {
+        return ranges.stream().mapToLong(Range::count).sum();
+    }
+
+    public long count() {
+        return to - from;
+    }
+
+    /** The same for other offsets. */
+    public Range between(long start, long end) {
+        return new Range(start, end, fate, deliveries, dueMillis);
     }
 
     void write(ByteWriter out) {

@@ -20,7 +20,7 @@ class DelaySweepTest {
     private static final QueueSettings DELAYING = QueueSettings.of(Map.of(QueueSettings.DELAYS, "true"));
 
     private final Deliveries queue =
-            new Deliveries(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0), DELAYING, 0);
+            new Deliveries(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()), DELAYING, 0);
     private final DelaySweep sweep = new DelaySweep(queue);
     private final Random random = new Random(1);
     private final long[] deliveredMillis = new long[MESSAGES];
@@ -107,7 +107,7 @@ class DelaySweepTest {
     }
 
     private void acceptAllAt(long now) {
-        var lease = new Lease(this, 1000, () -> now);
+        var lease = new Lease(this, 1000, () -> now, true);
         queue.lock(lease, MESSAGES, true, MESSAGES, new Window(0, MESSAGES), OffsetGaps.NONE);
         assertThat(lease.trySend()).isTrue();
         for (Lease.Delivery run : lease.deliveries()) {

@@ -59,13 +59,13 @@ class DeliveriesTest {
 
     private static Deliveries queueWith(Range unfinished) {
         return new Deliveries(
-                new QueueRow("g", 1, 1, unfinished.to(), List.of(unfinished), Delays.NONE, Totals.NONE, 0),
+                new QueueRow("g", 1, 1, unfinished.to(), List.of(unfinished), Delays.NONE, Totals.NONE, 0, List.of()),
                 QueueSettings.DEFAULTS,
                 0);
     }
 
     private List<Lease.Delivery> lend(Deliveries queue, int most) {
-        var lease = new Lease(this, queue.settings().lockMillis(), () -> 0);
+        var lease = new Lease(this, queue.settings().lockMillis(), () -> 0, true);
         queue.lock(lease, most, true, queue.room(), new Window(0, Long.MAX_VALUE), OffsetGaps.NONE);
         assertThat(lease.trySend()).isTrue();
         return lease.deliveries();

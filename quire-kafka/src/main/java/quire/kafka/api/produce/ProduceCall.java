@@ -283,7 +283,7 @@ final class ProduceCall {
                     timeoutMillis,
                     session.connectionFor(exchange, write.client),
                     wantsReply,
-                    transaction);
+                    transaction, false);
             if (mayBeForwarded(batch)) {
                 session.noteGatedWrite(exchange, topic.number());
                 session.forwarder(directory.broker(), exchange)

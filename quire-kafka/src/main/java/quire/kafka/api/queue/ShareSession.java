@@ -32,7 +32,7 @@ final class ShareSession {
         this.group = group;
         this.memberId = memberId;
         this.tenant = tenant;
-        this.worker = new QueueWorker(group);
+        this.worker = new QueueWorker(group, memberId);
     }
 
     /** It never changes, but is replaced. */

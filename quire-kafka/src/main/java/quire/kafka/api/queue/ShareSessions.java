@@ -1,5 +1,6 @@
 package quire.kafka.api.queue;
 
+import quire.feature.queues.QueueWorker;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,11 +38,6 @@ final class ShareSessions {
         this.allowance = allowance;
     }
 
-    /** A string, since a hash table stays quick under keys that were chosen to collide only if it can sort them. */
-    private static String keyOf(String group, String memberId) {
-        return group.length() + ":" + group + memberId;
-    }
-
     private static String groupFor(Caller caller, @Nullable String name, @Nullable String memberId) {
         if (name == null
                 || name.isEmpty()
@@ -60,7 +56,7 @@ final class ShareSessions {
     /** @param ofConnection those that the same connection has opened. This adds to them. */
     ShareSession open(Caller caller, String name, String memberId, List<ShareSession> ofConnection) {
         var session = new ShareSession(groupFor(caller, name, memberId), memberId, caller.tenant());
-        if (byKey.put(keyOf(session.group, memberId), session) instanceof ShareSession earlier) {
+        if (byKey.put(QueueWorker.idOf(session.group, memberId), session) instanceof ShareSession earlier) {
             close(earlier);
         }
         ofConnection.removeIf(ShareSession::isClosed);
@@ -72,7 +68,7 @@ final class ShareSessions {
     }
 
     ShareSession resume(Caller caller, String name, String memberId, int epoch) {
-        ShareSession session = byKey.get(keyOf(groupFor(caller, name, memberId), memberId));
+        ShareSession session = byKey.get(QueueWorker.idOf(groupFor(caller, name, memberId), memberId));
         if (session == null && epoch != ShareRequestMetadata.INITIAL_EPOCH) {
             throw Errors.SHARE_SESSION_NOT_FOUND.exception();
         }
@@ -136,7 +132,7 @@ final class ShareSessions {
             session.markClosed();
             allowance.giveBack(session.tenant, costOf(session));
         }
-        byKey.remove(keyOf(session.group, session.memberId), session);
+        byKey.remove(QueueWorker.idOf(session.group, session.memberId), session);
         desk.leave(session.worker);
     }
 }

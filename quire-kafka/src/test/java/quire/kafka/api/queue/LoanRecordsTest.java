@@ -45,9 +45,9 @@ class LoanRecordsTest {
     private static LoanRecords lendThreeMessages(InMemoryBroker broker) {
         Topic topic = broker.createTopic("acme.jobs", 1);
         Route route = broker.cluster().catalog().routeOf(topic, 0);
-        var lease = new Lease("worker", 1000, () -> 0);
+        var lease = new Lease("worker", 1000, () -> 0, true);
         new Deliveries(
-                        new QueueRow("acme.g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0),
+                        new QueueRow("acme.g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()),
                         QueueSettings.DEFAULTS,
                         0)
                 .lock(lease, 3, true, 3, new Window(0, 3), OffsetGaps.NONE);

@@ -1,0 +1,82 @@
+package quire.feature.queues.delivery;
+
+import java.util.List;
+import java.util.Optional;
+import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.OffsetMap;
+import quire.feature.queues.state.Range;
+
+/** The messages that await their dead letters. While those can't be written, all but a few wait in bundles. */
+public final class DyingMessages {
+    private record Death(Fate fate, int deliveries) {}
+
+    final BundleLine line;
+
+    private final OffsetMap<Death> loose = new OffsetMap<>();
+    private final PendingChanges changes;
+
+    DyingMessages(PendingChanges changes) {
+        this.changes = changes;
+        this.line = new BundleLine(changes);
+    }
+
+    public long count() {
+        return loose.count() + line.bundles.count();
+    }
+
+    public long firstLooseOffset() {
+        return loose.firstOffsetOr(Long.MAX_VALUE);
+    }
+
+    public long firstOffset() {
+        return Math.min(firstLooseOffset(), line.bundles.firstOffset());
+    }
+
+    void add(Range range) {
+        loose.add(range.from(), range.to(), new Death(range.fate(), range.deliveries()));
+    }
+
+    /** Outside the bundles. */
+    List<Range> remove(long from, long to) {
+        return loose.remove(from, to).stream().map(DyingMessages::rangeOf).toList();
+    }
+
+    private static Range rangeOf(OffsetMap.Run<Death> run) {
+        return new Range(run.from(), run.to(), run.value().fate(), run.value().deliveries(), 0);
+    }
+
+    /** The first part of a range, from an offset on, that has been neither buried nor bundled. */
+    public Optional<Range> stillLoose(Range range, long fromOffset) {
+        return Optional.ofNullable(loose.firstWithin(Math.max(range.from(), fromOffset), range.to()))
+                .map(DyingMessages::rangeOf);
+    }
+
+    /** Finishes them, and returns how many. */
+    public long bury(long from, long to, Fate fate) {
+        List<Range> buried = remove(from, to);
+        buried.forEach(range -> changes.add(Range.finished(range.from(), range.to(), fate)));
+        return Range.countOf(buried);
+    }
+
+    /** Only while none is being buried, since its letter would be written twice. The first few stay, to be tried again. */
+    public void bundleIfMany(boolean isShortOfRoom) {
+        if (loose.count() - BundleLine.STEP < line.threshold(isShortOfRoom)) {
+            return;
+        }
+        long kept = 0;
+        for (OffsetMap.Run<Death> run : loose.runs()) {
+            kept += run.count();
+            if (kept >= BundleLine.STEP) {
+                line.addAll(remove(run.to() - (kept - BundleLine.STEP), Long.MAX_VALUE));
+                return;
+            }
+        }
+    }
+
+    /** If few are loose, it takes more from the bundles: as many as there is room for, or else a few. */
+    public void refill(long room) {
+        if (loose.count() < BundleLine.STEP) {
+            line.poll(Math.max(BundleLine.STEP, room)).forEach(this::add);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package quire.feature.queues.delivery;
+
+import org.jspecify.annotations.Nullable;
+import quire.feature.queues.state.OffsetMap;
+
+/** The messages that keep failing, and that no worker has. A few take turns by offset. Many go round: from the backlog into bundles, and from there to the front. */
+final class FailingMessages {
+    final Backlog backlog = new Backlog();
+    final BundleLine line;
+
+    /** They have left their bundle, and come before any other. */
+    private final OffsetMap<Integer> front = new OffsetMap<>();
+
+    private long nextOffset;
+    private long nowMillis;
+
+    FailingMessages(PendingChanges changes, long nowMillis) {
+        this.line = new BundleLine(changes);
+        this.nowMillis = nowMillis;
+    }
+
+    long count() {
+        return backlog.count() + front.count() + line.bundles.count();
+    }
+
+    /** All bundles count as the first does. */
+    long readyCount() {
+        return backlog.ready.count() + front.count() + (isLineDue() ? line.bundles.count() : 0);
+    }
+
+    long firstOffset() {
+        return Math.min(Math.min(backlog.firstOffset(), firstReadyOffset()), line.bundles.firstOffset());
+    }
+
+    /** Outside the bundles. */
+    long firstReadyOffset() {
+        return Math.min(backlog.firstReadyOffset(), front.firstOffsetOr(Long.MAX_VALUE));
+    }
+
+    private boolean isLineDue() {
+        return line.dueMillis() <= nowMillis;
+    }
+
+    long dueMillis() {
+        return Math.min(backlog.dueMillis(), isLineDue() ? Deliveries.NEVER : line.dueMillis());
+    }
+
+    void advanceTo(long millis) {
+        nowMillis = millis;
+        backlog.advanceTo(millis);
+    }
+
+    /** It begins with the message whose turn it is. */
+    OffsetMap.@Nullable Run<Integer> next(Window window, boolean mayOpenBundle) {
+        if (mayOpenBundle && front.isEmpty() && isLineDue()) {
+            line.poll(BundleLine.STEP).forEach(range -> front.add(range.from(), range.to(), range.deliveries()));
+        }
+        if (front.firstWithin(window.from(), window.to()) instanceof OffsetMap.Run<Integer> first) {
+            return first;
+        }
+        var next = backlog.ready.firstWithin(Math.max(window.from(), nextOffset), window.to());
+        return next != null ? next : backlog.ready.firstWithin(window.from(), window.to());
+    }
+
+    void take(long offset) {
+        nextOffset = offset + 1;
+        remove(offset, nextOffset);
+    }
+
+    /** Outside the bundles. */
+    void remove(long from, long to) {
+        backlog.remove(from, to);
+        front.remove(from, to);
+    }
+
+    void bundleIfMany(boolean isShortOfRoom) {
+        if (backlog.count() >= line.threshold(isShortOfRoom)) {
+            line.addAll(backlog.removeAll());
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.ArrayList;
+import quire.model.metadata.Quota;
+import quire.model.metadata.TenantCommand;
+import quire.model.metadata.Topic;
+import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.Totals;
+import quire.simulator.Attempt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.queues.Claim;
+import quire.feature.queues.QueueBudget;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueHost;
+import quire.feature.queues.QueueOrder;
+import quire.feature.queues.QueueResult;
+import quire.feature.queues.QueueStatus;
+import quire.feature.queues.QueueWorker;
+import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.delivery.Lease;
+import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.delivery.Timestamps;
+import quire.feature.queues.state.Range;
+import quire.feature.tiering.SimulatedBucket;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.TenantId;
+import quire.simulator.Blueprint;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.spi.BucketSettings;
+import quire.spi.ReadBarrier;
+
+class DyingMessagesTest extends QueueStory {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retentionStopsAtAMessageThatAwaitsItsLetter(boolean hasMoved) {
+        rejectTheSecond();
+        if (hasMoved) {
+            move();
+        }
+
+        retainBriefly();
+        assertThat(jobs.startOffset()).isOne();
+
+        SimulatedPartition letters = createLetters();
+        cluster.runFor(ofSeconds(10));
+        assertThat(letters.consumeAll()).containsExactly("[1-2]");
+        assertThat(jobs.startOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void letterPassesTheQuotaOnceRetentionWaitsForIt() {
+        SimulatedPartition letters = createLetters();
+        limitTo(1500);
+        rejectTheSecond();
+        cluster.runFor(ofSeconds(5));
+        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).problem()).contains("quota");
+
+        retainBriefly();
+
+        assertThat(letters.consumeAll()).containsExactly("[1-2]");
+        assertThat(jobs.startOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void noLetterTakesItsTenantBeyondTwiceItsQuota() {
+        SimulatedPartition letters = createLetters();
+        limitTo(200);
+        rejectTheSecond();
+
+        retainBriefly();
+
+        assertThat(letters.consumeAll()).isEmpty();
+        assertThat(jobs.startOffset()).isOne();
+    }
+
+    @Test
+    void bundledMessagesAllGetTheirLettersAfterAMoveAndAFailover() {
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "letters");
+        jobs.fill(2997);
+        take(worker, 3000);
+        say(0, 3000, Acknowledgement.Type.REJECT);
+        cluster.runFor(ofSeconds(2));
+        move();
+        SimulatedNode leader = jobs.leader();
+        leader.kill();
+        jobs.awaitLeaderOtherThan(leader);
+        cluster.healAndSettle();
+
+        createLetters();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).totals()).isEqualTo(new Totals(0, 3000, 0, 0));
+    }
+
+    private void rejectTheSecond() {
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "letters");
+        take(worker, 3);
+        say(1, 2, Acknowledgement.Type.REJECT);
+    }
+
+    private void move() {
+        desk().leave(worker);
+        jobs.moveTo(cluster.createPartition("elsewhere").journal());
+    }
+
+    private SimulatedPartition createLetters() {
+        SimulatedPartition letters = cluster.createPartition("letters");
+        cluster.nodes().forEach(node -> node.broker().service(QueueDesk.class).attach(new Host()));
+        return letters;
+    }
+
+    private void limitTo(long bytes) {
+        cluster.administer(new TenantCommand.SetQuotas(jobs.topic().tenant(), Map.of(Quota.STORED_BYTES, bytes)));
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private void retainBriefly() {
+        cluster.administer(new AdminCommand.ConfigureTopic(jobs.topic().number(), Map.of(Topic.RETENTION_MS, "100"), List.of()));
+        cluster.runFor(ofSeconds(10));
+    }
+}

@@ -1,0 +1,172 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.ArrayList;
+import quire.model.metadata.Quota;
+import quire.model.metadata.TenantCommand;
+import quire.model.metadata.Topic;
+import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.Totals;
+import quire.simulator.Attempt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.queues.Claim;
+import quire.feature.queues.QueueBudget;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueHost;
+import quire.feature.queues.QueueOrder;
+import quire.feature.queues.QueueResult;
+import quire.feature.queues.QueueStatus;
+import quire.feature.queues.QueueWorker;
+import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.delivery.Lease;
+import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.delivery.Timestamps;
+import quire.feature.queues.state.Range;
+import quire.feature.tiering.SimulatedBucket;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.TenantId;
+import quire.simulator.Blueprint;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.spi.BucketSettings;
+import quire.spi.ReadBarrier;
+
+/** The worker also has a session with another node, for a second partition. The first message has one delivery left. */
+class LastDeliveryTest extends QueueStory {
+    private final SimulatedPartition other = cluster.createTopic("other", 8, Map.of()).stream().filter(each -> each.leader() != jobs.leader()).findFirst().orElseThrow();
+    private final QueueDesk otherDesk = other.leader().broker().service(QueueDesk.class);
+    private final QueueWorker otherSession = new QueueWorker("g", "member");
+
+    LastDeliveryTest() {
+        other.fill(2);
+        cluster.await(desk().order("g", 1, List.of(new QueueOrder(other.id(), QueueOrder.Verb.START, 0))));
+        configure(QueueSettings.MAX_DELIVERIES, "2");
+        configure(QueueSettings.BACKOFF_MS, "0");
+        configure(QueueSettings.LOCK_MS, "600000");
+        take(worker, 3);
+        say(1, 3, Acknowledgement.Type.ACCEPT);
+    }
+
+    @Test
+    void lastDeliveryWaitsUntilItsWorkerHasNothingFromOtherNodes() {
+        reconnect();
+        assertThat(takeElsewhere()).containsExactly("0#1");
+
+        assertThat(take(worker, 9)).isEmpty();
+        acceptElsewhere(0);
+        assertThat(takeElsewhere()).isEmpty();
+
+        assertThat(take(worker, 9)).containsExactly("0#2");
+    }
+
+    @Test
+    void otherNodesServeTheWorkerOnlyOnceItHasAnswered() {
+        reconnect();
+        assertThat(take(worker, 9)).containsExactly("0#2");
+        Claim waiting = claimElsewhere(true);
+        cluster.runFor(ofSeconds(60));
+        assertThat(waiting.grant()).isNotDone();
+
+        say(0, 1, Acknowledgement.Type.ACCEPT);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(send(waiting.grant().getNow(Claim.Grant.NOTHING))).containsExactly("0#1");
+    }
+
+    @Test
+    void messageThatEndsItsWorkerAllAloneDiesAtItsLimit() {
+        reconnect();
+        assertThat(take(worker, 9)).containsExactly("0#2");
+
+        reconnect();
+
+        assertThat(dropped()).isOne();
+    }
+
+    @Test
+    void lastDeliveryThatMayHaveLainUnreadIsMadeAgain() {
+        say(0, 1, Acknowledgement.Type.RELEASE);
+        assertThat(takeElsewhere()).hasSize(1);
+        assertThat(take(worker, 9)).containsExactly("0#2");
+
+        otherDesk.leave(otherSession);
+        reconnect();
+
+        assertThat(dropped()).isZero();
+        assertThat(take(worker, 9)).containsExactly("0#2");
+    }
+
+    @Test
+    void twoNodesNeverGiveOneWorkerTheirLastDeliveriesTogether() {
+        takeElsewhere();
+        otherDesk.leave(otherSession);
+        reconnect();
+        var there = new Claim(List.of(other.id()), 9, false, 0);
+
+        otherDesk.claim(new QueueWorker("g", "member"), there);
+
+        assertThat(take(worker, 9).size() + send(cluster.await(there.grant())).size()).isOne();
+    }
+
+    @Test
+    void nodeThatDiesHoldsNoWorkerBackForLong() {
+        reconnect();
+        take(worker, 9);
+
+        jobs.leader().kill();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(takeElsewhere()).containsExactly("0#1");
+    }
+
+    @Test
+    void workerThatIsNeverIdleGetsTheMessageInTheEndButCannotKillItBySilence() {
+        reconnect();
+        takeElsewhere();
+
+        assertThat(Stream.generate(() -> takeWaiting(worker, Duration.ofMillis(100))).limit(310).flatMap(List::stream)).containsExactly("0#2");
+        reconnect();
+
+        assertThat(dropped()).isZero();
+    }
+
+    private void reconnect() {
+        desk().leave(worker);
+        worker = new QueueWorker("g", "member");
+        cluster.runFor(ofSeconds(2));
+    }
+
+    private long dropped() {
+        return order("g", 0, QueueOrder.Verb.DESCRIBE).totals().dropped();
+    }
+
+    private Claim claimElsewhere(boolean mayWait) {
+        var claim = new Claim(List.of(other.id()), 1, mayWait, 0);
+        otherDesk.claim(otherSession, claim);
+        return claim;
+    }
+
+    private List<String> takeElsewhere() {
+        return send(cluster.await(claimElsewhere(false).grant()));
+    }
+
+    private void acceptElsewhere(long offset) {
+        cluster.await(otherDesk.acknowledge(otherSession, other.id(), List.of(new Acknowledgement(offset, offset + 1, Acknowledgement.Type.ACCEPT))));
+    }
+}

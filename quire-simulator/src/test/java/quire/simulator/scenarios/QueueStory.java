@@ -1,0 +1,155 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.ArrayList;
+import quire.model.metadata.Quota;
+import quire.model.metadata.TenantCommand;
+import quire.model.metadata.Topic;
+import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.Totals;
+import quire.simulator.Attempt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.queues.Claim;
+import quire.feature.queues.QueueBudget;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueHost;
+import quire.feature.queues.QueueOrder;
+import quire.feature.queues.QueueResult;
+import quire.feature.queues.QueueStatus;
+import quire.feature.queues.QueueWorker;
+import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.delivery.Lease;
+import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.delivery.Timestamps;
+import quire.feature.queues.state.Range;
+import quire.feature.tiering.SimulatedBucket;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.TenantId;
+import quire.simulator.Blueprint;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.spi.BucketSettings;
+import quire.spi.ReadBarrier;
+
+/** A partition with three messages, a queue on it, and one worker. */
+abstract class QueueStory {
+    SimulatedCluster cluster;
+    SimulatedPartition jobs;
+    QueueWorker worker = new QueueWorker("g", "member");
+
+    QueueStory() {
+        startOn(SimulatedCluster.withNodes(4));
+    }
+
+    void startOn(Blueprint blueprint) {
+        cluster = blueprint.start();
+        jobs = cluster.createPartition("jobs");
+        jobs.fill(3);
+        assertThat(order("g", 1, QueueOrder.Verb.START).result()).isEqualTo(QueueResult.OK);
+    }
+
+    /** No message is delayed, and a letter's text lists its messages' offsets. */
+final class Host implements QueueHost {
+@Override
+public Executor parser() { return Runnable::run; }
+
+        @Override
+        public long wallMillis() {
+            return 1;
+        }
+
+        @Override
+        public Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset) {
+            var timestamps = new Timestamps();
+            LongStream.range(fromOffset, batches.getLast().endOffset()).forEach(offset -> timestamps.add(offset, 0));
+            return timestamps;
+        }
+
+        @Override
+        public QueueHost.Letters deadLettersOf(
+                List<BatchBytes> batches, List<Range> dying, Aborts aborts, QueueHost.Postmark postmark) {
+            long end = batches.getLast().endOffset();
+List<Range> copied = dying.stream().filter(range -> range.from() < end).map(range -> range.between(range.from(), Math.min(end, range.to()))).toList();
+String text = copied.stream().map(range -> range.from() + "-" + range.to()).toList().toString();
+SimulatedPartition target = cluster.partitions().stream().filter(each -> each.id() == postmark.target().partitionId(0)).findAny().orElseThrow();
+return new QueueHost.Letters(target.batchWrittenBy(jobs.leader(), text), copied, end);
+        }
+
+        @Override
+        public void charge(String tenant, long readBytes, long writtenBytes) {}
+
+        @Override
+        public int debtMillis(String tenant) {
+            return 0;
+        }
+    }
+
+    List<String> takeAndLeave() {
+        var passing = new QueueWorker("g", "member");
+        List<String> taken = take(passing, 9);
+        desk().leave(passing);
+        return taken;
+    }
+
+    QueueDesk desk() {
+        return jobs.leader().broker().service(QueueDesk.class);
+    }
+
+    void configure(String name, String value) {
+        cluster.administer(new AdminCommand.ConfigureGroup("g", TenantId.NONE, Map.of(name, value), List.of()));
+        cluster.await(jobs.leader().broker().sync());
+    }
+
+    QueueStatus order(String group, long ticket, QueueOrder.Verb verb) {
+        return requireNonNull(cluster.await(desk().order(group, ticket, List.of(new QueueOrder(jobs.id(), verb, 0))))
+                .get(jobs.id()));
+    }
+
+    Claim.Grant claim(QueueWorker by, int most) {
+        var claim = new Claim(List.of(jobs.id()), most, false, 0);
+        desk().claim(by, claim);
+        return cluster.await(claim.grant());
+    }
+
+    /** Each as its offset and its count of deliveries. */
+    List<String> take(QueueWorker by, int most) {
+        return send(claim(by, most));
+    }
+
+    List<String> takeWaiting(QueueWorker by, Duration patience) {
+        var claim = new Claim(List.of(jobs.id()), 9, true, 0);
+        desk().claim(by, claim);
+        cluster.runFor(patience);
+        claim.withdraw();
+        return send(claim.grant().join());
+    }
+
+    static List<String> send(Claim.Grant grant) {
+        return grant.loans().stream()
+                .filter(loan -> loan.lease().trySend())
+                .flatMap(loan -> loan.lease().deliveries().stream())
+                .flatMap(run ->
+                        LongStream.range(run.from(), run.to()).mapToObj(offset -> offset + "#" + run.deliveries()))
+                .toList();
+    }
+
+    QueueResult say(long from, long to, Acknowledgement.Type type) {
+        return cluster.await(desk().acknowledge(worker, jobs.id(), List.of(new Acknowledgement(from, to, type))));
+    }
+}
