@@ -15,9 +15,8 @@ An independent test of queues found that short-lived workers lost 6 of 90 jobs w
 **What was tried.** With a dead-letter topic, a last delivery first waited only 10 s for an attentive worker, and 1 of 90 jobs still died unseen. It now waits two minutes. This remains a heuristic:
 a worker that closes looks the same whether or not it read a reply, so not counting such deliveries would keep poison jobs from ever dying.
 
-**What stays.** Failing jobs take memory, so some tens of thousands fill their tenant's budget, and new ones then wait (`QueueTest.anyNumberOfMessages…`, expected to fail). An arbitrary set of offsets can't be kept in bounded
-memory, and only dropping jobs or moving that set to disk would lift the limit. Such a queue leaves room for its tenant's others.
+**Later.** [Isolating the worker](good-job-died-of-a-silent-last-delivery.md) replaced that heuristic. And some tens of thousands of failing jobs [still filled their tenant's budget](failing-jobs-stopped-their-queue.md).
 
 **Cost.** After a long outage of what workers depend on, each job that failed five times needs a fetch of its own. A last delivery can come a few fetches later.
 
-**Tests.** `QueueTest.byDefaultAMessageThatKeepsFailing…`, `dyingMessageComesAgain…` and `lastDeliveryIsKept…`, and `DeliveriesTest`.
+**Tests.** `QueueTest.byDefaultAMessageThatKeepsFailing…` and `dyingMessageComesAgain…`, and `DeliveriesTest`.

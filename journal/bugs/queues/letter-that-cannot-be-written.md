@@ -7,7 +7,6 @@ A review of the documents found it: a letter that was too large with its headers
 
 **Fix.** Naming a dead-letter topic raises the size of batch that its readers make room for to the largest, so its `max.message.bytes` binds only producers. One that 0.2.0 named gets 4 KiB for the headers, until it is named again. Dying messages no longer count towards the 4,096.
 
-**What stays.** No batch exceeds 8 MiB and 1 KiB, so an incompressible message within its headers' size of that has no letter. A tenant at its `stored-bytes` writes none until it has room. Retention still takes such messages, and counts them as expired.
-Holding retention back would keep a full tenant full for good, and letting letters pass the quota would break that promise.
+**What stays.** No batch exceeds 8 MiB and 1 KiB, so an incompressible message within its headers' size of that has no letter. The quota and retention were [dealt with later](retention-took-a-message-before-its-letter.md).
 
 **Tests.** `ExtremeBatchesTest.largestMessage…`, `QueueTest.deadLetterTopicHasRoom…` and `DeliveriesTest.thousandsThatAwaitTheirLetters…`.

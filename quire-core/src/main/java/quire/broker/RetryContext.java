@@ -19,7 +19,8 @@ public record RetryContext(
         int timeoutMillis,
         @Nullable ProducerConnection connection,
         boolean wantsAnswer,
-        @Nullable Transaction transaction, boolean mayOverdraw) {
+        @Nullable Transaction transaction,
+        boolean mayOverdraw) {
     /**
      * @param id in full, and one that the client may write under
      * @param addsPartitions whether a batch adds its partition to the transaction by itself, as under KIP-890
@@ -29,7 +30,8 @@ public record RetryContext(
     /** For a node's own writes. */
     public static final RetryContext NONE = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true);
 
-public static final RetryContext OVERDRAWING = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true, null, true);
+    public static final RetryContext OVERDRAWING =
+            new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true, null, true);
 
     public RetryContext(
             int wentBackInEpoch,

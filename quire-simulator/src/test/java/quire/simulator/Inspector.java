@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import quire.feature.queues.state.Queues;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.ServingState;
+import quire.feature.queues.state.Queues;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
 import quire.model.entry.BatchBytes;
@@ -232,7 +232,11 @@ final class Inspector {
                 .anyMatch(node -> partition.ledBy(node) != null
                         && node.process() instanceof NodeProcess process
                         && process.store.existing(partition.journal()) instanceof Replica replica
-                        && replica.state().machine(Queues.TYPE).of(partition.route().pieceId()).stream()
+                        && replica
+                                .state()
+                                .machine(Queues.TYPE)
+                                .of(partition.route().pieceId())
+                                .stream()
                                 .anyMatch(queue -> queue.firstDyingOffset() == partition.history.startOffset()));
     }
 
@@ -248,7 +252,8 @@ final class Inspector {
             }
             if (!partition.isDeleted()
                     && partition.keepsPromises()
-                    && partition.history.awaitsRetention(60 * World.SECOND) && !startsWithADyingMessage(partition)) {
+                    && partition.history.awaitsRetention(60 * World.SECOND)
+                    && !startsWithADyingMessage(partition)) {
                 return Optional.of("retention hasn't trimmed " + partition);
             }
             if ((partition.route().hasMoved() || partition.topic().settings().containsKey(CleanupPolicy.POLICY))

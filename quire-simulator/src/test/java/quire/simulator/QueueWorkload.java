@@ -47,7 +47,8 @@ final class QueueWorkload implements Workload {
             QueueHistory queue = newQueue(random.oneOf(cluster.partitions()));
             queues.add(queue);
             for (int i = random.nextInt(1, 5); i > 0; i--) {
-                workers.add(new SimulatedWorker(queue, "member " + workers.size(), world.stream("worker " + workers.size())));
+                workers.add(new SimulatedWorker(
+                        queue, "member " + workers.size(), world.stream("worker " + workers.size())));
             }
         }
         queues.forEach(QueueHistory::reopen);

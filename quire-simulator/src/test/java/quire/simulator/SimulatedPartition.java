@@ -303,10 +303,11 @@ public final class SimulatedPartition {
         var style = new RetryStyle(isKafkajs, content.fingerprint(), isKafkajs, false);
         int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
         var claim = content.transaction() instanceof SimulatedTransaction transaction ? transaction.claim : null;
-        return send(attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim, false), _ -> {
-            arrival.answered(requireNonNull(attempt.result));
-            onAnswer.accept(attempt);
-        });
+        return send(
+                attempt, new RetryContext(wentBackInEpoch, style, timeoutMillis, connection, true, claim, false), _ -> {
+                    arrival.answered(requireNonNull(attempt.result));
+                    onAnswer.accept(attempt);
+                });
     }
 
     Attempt send(SimulatedNode node, RetryContext retry, Attempt.Content content, Consumer<Attempt> onAnswer) {
@@ -324,7 +325,8 @@ public final class SimulatedPartition {
 
     /** For a node to append by itself. */
     public BatchBytes batchWrittenBy(SimulatedNode node, String text) {
-        return new BatchBytes(attemptVia(requireNonNull(node.process()), Attempt.Content.plain(text)).toBatch());
+        return new BatchBytes(attemptVia(requireNonNull(node.process()), Attempt.Content.plain(text))
+                .toBatch());
     }
 
     private Attempt attempt(SimulatedNode node, Attempt.Content content, boolean isKafkajs) {

@@ -21,13 +21,13 @@ import quire.spi.LeadershipWait;
 /** A share consumer, together with the front end's part in its requests. It stays with a node for as long as that claims to lead. */
 final class SimulatedWorker {
     private final QueueHistory queue;
-private final String memberId;
+    private final String memberId;
     private final World world;
     private final RandomStream random;
     private @Nullable Session session;
 
     SimulatedWorker(QueueHistory queue, String memberId, RandomStream random) {
-this.memberId = memberId;
+        this.memberId = memberId;
         this.queue = queue;
         this.world = queue.partition.cluster.world;
         this.random = random;

@@ -1,24 +1,24 @@
 package quire.feature.compaction;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import quire.model.metadata.Catalog;
-import quire.feature.queues.delivery.QueueSettings;
-import quire.feature.queues.state.OffsetMap;
 import java.util.ArrayList;
 import java.util.List;
-import quire.feature.queues.state.UnfinishedOffsets;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueRow;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
+import quire.feature.queues.state.UnfinishedOffsets;
 import quire.model.entry.Payload;
+import quire.model.metadata.Catalog;
 import quire.spi.JournalContext;
 
 /** What a partition's queues had yet to finish at one moment. A pass spares that, unless the queue has long had no worker. */
 final class QueuedJobs {
-private static final int MAX_ABORTED_RUNS = 4096;
+    private static final int MAX_ABORTED_RUNS = 4096;
 
     private static final class Queue {
         final QueueRow row;
@@ -57,7 +57,11 @@ private static final int MAX_ABORTED_RUNS = 4096;
                 return removed;
             }
             var left = new UnfinishedOffsets(latest.row());
-            return removed + aborted.runs().stream().flatMapToLong(run -> LongStream.range(run.from(), run.to())).filter(left::contains).count();
+            return removed
+                    + aborted.runs().stream()
+                            .flatMapToLong(run -> LongStream.range(run.from(), run.to()))
+                            .filter(left::contains)
+                            .count();
         }
 
         boolean isSameAs(Queue other) {
@@ -66,19 +70,23 @@ private static final int MAX_ABORTED_RUNS = 4096;
     }
 
     private final JournalContext journal;
-private final Catalog catalog;
+    private final Catalog catalog;
     private final long pieceId;
     private final List<Queue> spared = new ArrayList<>();
     private final List<Queue> abandoned = new ArrayList<>();
 
     QueuedJobs(JournalContext journal, Catalog catalog, long pieceId) {
-this.catalog = catalog;
+        this.catalog = catalog;
         this.journal = journal;
         this.pieceId = pieceId;
         for (QueueState state : journal.replica().state().machine(Queues.TYPE).of(pieceId)) {
             QueueRow row = state.row();
             boolean isAbandoned = state.isUnattended() && row.sparedUntilMillis() <= journal.nowMillis();
-            (isAbandoned ? abandoned : spared).add(new Queue(row, !QueueSettings.of(catalog.groups().of(row.group()).values()).readsCommitted()));
+            (isAbandoned ? abandoned : spared)
+                    .add(new Queue(
+                            row,
+                            !QueueSettings.of(catalog.groups().of(row.group()).values())
+                                    .readsCommitted()));
         }
     }
 
@@ -109,7 +117,9 @@ this.catalog = catalog;
 
     /** A cleaned copy can't say that a message was aborted, so no queue is spared those. */
     void noteAborted(long from, long to) {
-        all().filter(queue -> queue.readsAborted).forEach(queue -> LongStream.range(from, to).filter(queue::needs).forEach(queue::noteAborted));
+        all().filter(queue -> queue.readsAborted)
+                .forEach(
+                        queue -> LongStream.range(from, to).filter(queue::needs).forEach(queue::noteAborted));
     }
 
     private Stream<Queue> all() {
@@ -120,7 +130,11 @@ this.catalog = catalog;
     List<Payload> expiries(int copyNumber) {
         Queues latest = journal.replica().state().machine(Queues.TYPE);
         return all().map(queue -> new QueueEntry.CountCleaned(
-                        pieceId, queue.row.group(), queue.row.generation(), copyNumber, queue.countExpired(latest.find(pieceId, queue.row.group()))))
+                        pieceId,
+                        queue.row.group(),
+                        queue.row.generation(),
+                        copyNumber,
+                        queue.countExpired(latest.find(pieceId, queue.row.group()))))
                 .filter(entry -> entry.count() > 0)
                 .map(Payload.class::cast)
                 .toList();

@@ -39,8 +39,8 @@ final class ActiveQueue {
     /** Belongs to {@link WorkerIsolation}. */
     long nextIsolationTick;
 
-/** See {@link OverdueLetters}. */
-long overdueBefore;
+    /** See {@link OverdueLetters}. */
+    long overdueBefore;
 
     private final Set<QueueWorker> workers = new LinkedHashSet<>(2);
 
@@ -119,12 +119,15 @@ long overdueBefore;
             return null;
         }
         var lease = new Lease(worker, deliveries.settings().lockMillis(), led.portableClock(), false);
-        deliveries.lock(lease, most, mayGoAlone, room(), window(piece), piece.piece().gaps());
+        deliveries.lock(
+                lease, most, mayGoAlone, room(), window(piece), piece.piece().gaps());
         return loanOf(lease, piece);
     }
 
     boolean needsIsolatedWorker() {
-        return deliveries.hasReadySuspect() && pieceIfLending() instanceof PieceView piece && deliveries.isSuspectNext(window(piece));
+        return deliveries.hasReadySuspect()
+                && pieceIfLending() instanceof PieceView piece
+                && deliveries.isSuspectNext(window(piece));
     }
 
     /** Ends the claim, and returns whether it has got the message. */
@@ -163,7 +166,12 @@ long overdueBefore;
         account();
         return lease.count() == 0
                 ? null
-                : new Claim.Loan(route, led.row().epoch(), lease, bytesPerOffset(piece), deliveries.settings().readsCommitted());
+                : new Claim.Loan(
+                        route,
+                        led.row().epoch(),
+                        lease,
+                        bytesPerOffset(piece),
+                        deliveries.settings().readsCommitted());
     }
 
     /** Where the messages begin that it can read without holding up newer ones, given the first that it wants. */
@@ -349,12 +357,7 @@ long overdueBefore;
     }
 
     private void account() {
-        long bytes = hasEnded
-                ? 0
-                : Math.max(
-                        0,
-                        deliveries.weight(group)
-                                - committed.weight());
+        long bytes = hasEnded ? 0 : Math.max(0, deliveries.weight(group) - committed.weight());
         long locks = hasEnded ? 0 : deliveries.lockedCount();
         led.budget.add(tenant, bytes - budgetedBytes);
         led.node.counters.inFlight.add(locks - countedLocks);

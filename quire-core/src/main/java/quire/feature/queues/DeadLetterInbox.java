@@ -31,10 +31,11 @@ final class DeadLetterInbox {
         if (recent.size() > MAX_REMEMBERED) {
             recent.removeFirst();
         }
-        CompletableFuture<Outcome> appended =
-                context.cluster().catalog().topicOfPartition(letters.partitionId()) instanceof Topic topic
-                        ? context.partitions().append(topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
-                        : completedFuture(Outcome.NOT_LEADER);
+        CompletableFuture<Outcome> appended = context.cluster().catalog().topicOfPartition(letters.partitionId())
+                        instanceof Topic topic
+                ? context.partitions()
+                        .append(topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
+                : completedFuture(Outcome.NOT_LEADER);
         var _ = appended.thenAccept(outcome -> context.network()
                 .send(
                         from.node(),

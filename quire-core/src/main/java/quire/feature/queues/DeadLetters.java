@@ -1,12 +1,12 @@
 package quire.feature.queues;
 
-import quire.feature.queues.delivery.DyingMessages;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.delivery.DyingMessages;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
@@ -42,7 +42,7 @@ final class DeadLetters {
     DeadLetters(ActiveQueue queue) {
         this.queue = queue;
         this.node = queue.led.node;
-this.messages = queue.deliveries.dying();
+        this.messages = queue.deliveries.dying();
     }
 
     /** Why the last try failed, or empty. */
@@ -145,10 +145,11 @@ this.messages = queue.deliveries.dying();
                 .thenCompose(batches -> abortsAmong(batches, source, first)
                         .thenCompose(
                                 aborts -> node.parse(host, () -> host.deadLettersOf(batches, dying, aborts, postmark))))
-                .thenCompose(letters -> send(host, postmark, letters.batch(), first < queue.overdueBefore).thenRun(() -> {
-                    node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
-                    bury(dying, letters.endOffset(), Fate.SKIPPED);
-                }));
+                .thenCompose(letters -> send(host, postmark, letters.batch(), first < queue.overdueBefore)
+                        .thenRun(() -> {
+                            node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
+                            bury(dying, letters.endOffset(), Fate.SKIPPED);
+                        }));
     }
 
     /** A letter is part of no transaction, so it waits to say how its message's has ended. */
@@ -171,7 +172,8 @@ this.messages = queue.deliveries.dying();
                 : node.onEngine(node.context.partitions().findAborts(source, queue.route, transactional, from));
     }
 
-    private CompletableFuture<Void> send(QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch, boolean isOverdue) {
+    private CompletableFuture<Void> send(
+            QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch, boolean isOverdue) {
         if (batch == null) {
             return completedFuture(null);
         }
@@ -182,7 +184,8 @@ this.messages = queue.deliveries.dying();
                 .calls()
                 .ask(
                         () -> node.leaderOf(route.journal()),
-                        id -> new QueueMessage.AppendLetters(id, route.partitionId(), batch, isOverdue && node.isFinalised()),
+                        id -> new QueueMessage.AppendLetters(
+                                id, route.partitionId(), batch, isOverdue && node.isFinalised()),
                         QueueMessage.LettersAppended.class,
                         PeerCalls.Patience.once(5000))
                 .thenAccept(reply -> {

@@ -1,10 +1,10 @@
 package quire.feature.queues;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
+import quire.model.codec.Since;
 import quire.model.entry.BatchBytes;
 import quire.spi.MessageFamily;
 
@@ -26,8 +26,12 @@ public sealed interface QueueMessage extends Message {
 
     record QueuesOrdered(long id, List<QueueStatus> statuses) implements QueueMessage, PeerReply {}
 
-/** @param isOverdue see {@link OverdueLetters} */
-    record AppendLetters(long id, long partitionId, BatchBytes batch, @Since(2) boolean isOverdue) implements QueueMessage {}
+    /** @param isOverdue see {@link OverdueLetters} */
+    record AppendLetters(
+            long id,
+            long partitionId,
+            BatchBytes batch,
+            @Since(2) boolean isOverdue) implements QueueMessage {}
 
     /** @param refusal in words; empty once the batch has committed */
     record LettersAppended(long id, boolean isCommitted, String refusal) implements QueueMessage, PeerReply {}
@@ -62,14 +66,25 @@ public sealed interface QueueMessage extends Message {
             .add(
                     210,
                     AppendLetters.class,
-                    (m, out) -> {m.batch().write(out.int64(m.id()).int64(m.partitionId())); out.bool(m.isOverdue());},
+                    (m, out) -> {
+                        m.batch().write(out.int64(m.id()).int64(m.partitionId()));
+                        out.bool(m.isOverdue());
+                    },
                     in -> new AppendLetters(in.int64(), in.int64(), BatchBytes.read(in), in.bool()))
             .add(
                     211,
                     LettersAppended.class,
                     (m, out) -> out.int64(m.id()).bool(m.isCommitted()).string(m.refusal()),
                     in -> new LettersAppended(in.int64(), in.bool(), in.string()))
-.add(212, HoldWorker.class, (m, out) -> out.int64(m.id()).string(m.worker()), in -> new HoldWorker(in.int64(), in.string()))
-.add(213, WorkerHeld.class, (m, out) -> out.int64(m.id()).bool(m.isIdle()), in -> new WorkerHeld(in.int64(), in.bool()))
-.add(214, ReleaseWorker.class, (m, out) -> out.string(m.worker()), in -> new ReleaseWorker(in.string()));
+            .add(
+                    212,
+                    HoldWorker.class,
+                    (m, out) -> out.int64(m.id()).string(m.worker()),
+                    in -> new HoldWorker(in.int64(), in.string()))
+            .add(
+                    213,
+                    WorkerHeld.class,
+                    (m, out) -> out.int64(m.id()).bool(m.isIdle()),
+                    in -> new WorkerHeld(in.int64(), in.bool()))
+            .add(214, ReleaseWorker.class, (m, out) -> out.string(m.worker()), in -> new ReleaseWorker(in.string()));
 }

@@ -18,7 +18,7 @@ import quire.spi.PieceView;
 /** What all of a node's queues share. */
 final class QueueNode {
     final NodeContext context;
-final WorkerIsolation isolation;
+    final WorkerIsolation isolation;
     final QueueCounters counters = new QueueCounters();
 
     // Apart, so that a dead-letter topic or a bucket which doesn't answer holds up nothing else.
@@ -29,7 +29,7 @@ final WorkerIsolation isolation;
     volatile @Nullable QueueHost host;
 
     QueueNode(NodeContext context, WorkerIsolation isolation) {
-this.isolation = isolation;
+        this.isolation = isolation;
         this.context = context;
     }
 

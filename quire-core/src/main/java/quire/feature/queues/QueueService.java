@@ -30,7 +30,8 @@ public final class QueueService implements QueueDesk {
 
     QueueService(NodeContext context) {
         this.context = context;
-        this.node = new QueueNode(context, new WorkerIsolation(context, (worker, claim) -> serve(worker, claim, false)));
+        this.node =
+                new QueueNode(context, new WorkerIsolation(context, (worker, claim) -> serve(worker, claim, false)));
     }
 
     @Override
@@ -86,12 +87,12 @@ public final class QueueService implements QueueDesk {
             } else {
                 follow(worker, claim.partitionIds);
                 if (worker.claim == null) {
-node.isolation.add(worker);
-}
-worker.claim = claim;
-if (!node.isolation.tryContinue(worker, claim)) {
-serve(worker, claim, true);
-}
+                    node.isolation.add(worker);
+                }
+                worker.claim = claim;
+                if (!node.isolation.tryContinue(worker, claim)) {
+                    serve(worker, claim, true);
+                }
             }
         });
     }
@@ -197,7 +198,7 @@ serve(worker, claim, true);
     public void leave(QueueWorker worker) {
         context.engine().execute(() -> {
             worker.hasLeft = true;
-node.isolation.remove(worker);
+            node.isolation.remove(worker);
             if (worker.claim != null) {
                 worker.claim.withdraw();
             }

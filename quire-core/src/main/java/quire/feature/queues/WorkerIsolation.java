@@ -7,10 +7,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
-import quire.model.metadata.Member;
 
 /**
  * Makes a message's last delivery the only thing that its worker has from any node. A client fetches from all its nodes at once, and hands over
@@ -118,11 +119,18 @@ final class WorkerIsolation {
 
     private void ask(Attempt attempt, Claim claim) {
         attempt.isAsking = true;
-        CompletableFuture<Boolean> isIdle = CompletableFuture.completedFuture(!attempt.worker.holdsLocks());
+        CompletableFuture<Boolean> isIdle = WatchedFuture.completedFuture(!attempt.worker.holdsLocks());
         for (int leader : otherLeaders()) {
             var answer = context.calls()
-                    .ask(() -> leader, id -> new QueueMessage.HoldWorker(id, attempt.worker.id), QueueMessage.WorkerHeld.class, PATIENCE);
-            isIdle = isIdle.thenCombine(answer, (soFar, reply) -> soFar && reply.filter(QueueMessage.WorkerHeld::isIdle).isPresent());
+                    .ask(
+                            () -> leader,
+                            id -> new QueueMessage.HoldWorker(id, attempt.worker.id),
+                            QueueMessage.WorkerHeld.class,
+                            PATIENCE);
+            isIdle = isIdle.thenCombine(
+                    answer,
+                    (soFar, reply) -> soFar
+                            && reply.filter(QueueMessage.WorkerHeld::isIdle).isPresent());
         }
         var _ = isIdle.thenAccept(isIdleEverywhere -> {
             attempt.isAsking = false;
@@ -139,7 +147,9 @@ final class WorkerIsolation {
     /** Until the upgrade is finalised there may be some that can't be asked, so a worker is isolated only on this node. */
     private int[] otherLeaders() {
         return context.cluster().topology().journals().stream()
-                .filter(row -> row.hasLeader() && row.leader() != self() && context.cluster().versions().allows(2))
+                .filter(row -> row.hasLeader()
+                        && row.leader() != self()
+                        && context.cluster().versions().allows(2))
                 .mapToInt(JournalRow::leader)
                 .distinct()
                 .toArray();

@@ -27,13 +27,16 @@ record AwaitedLetters(NodeContext node, JournalContext journal, Network network)
         if (offset <= open.startOffset()) {
             var earlier = new HistoryTrimBatch(journal);
             earlier.trim(open, offset, RetentionLimits.NONE);
-            HistoryTrimmer.append(earlier.wholePieces().stream().map(LimitCheck.Due::trim).toList(), log);
+            HistoryTrimmer.append(
+                    earlier.wholePieces().stream().map(LimitCheck.Due::trim).toList(), log);
             earlier.sendQuestions(network);
         } else if (node.cluster().catalog().topicOfPartition(open.id()) instanceof Topic topic) {
             // A search that fails is made again.
             var _ = TrimPoint.at(journal.replica(), open.id(), offset)
                     .locate(topic.tenant(), journal.replica(), node)
-                    .handleAsync((trim, _) -> trim == null ? null : log.appendControl(new Payload.Trims(List.of(trim))), node.engine());
+                    .handleAsync(
+                            (trim, _) -> trim == null ? null : log.appendControl(new Payload.Trims(List.of(trim))),
+                            node.engine());
         }
     }
 }

@@ -25,10 +25,10 @@ final class HistoryTrimmer {
     private final JournalContext journal;
     private final Catalog catalog;
     private final LimitCheck limitCheck;
-private final AwaitedLetters letters;
+    private final AwaitedLetters letters;
 
     HistoryTrimmer(JournalContext journal, Catalog catalog, LimitCheck limitCheck, AwaitedLetters letters) {
-this.letters = letters;
+        this.letters = letters;
         this.limitCheck = limitCheck;
         this.journal = journal;
         this.catalog = catalog;
@@ -53,7 +53,14 @@ this.letters = letters;
     }
 
     void expire(List<Due<HistoryTrim>> decided, ControlLog log) {
-        limitCheck.stillDue(decided).thenAccept(trims -> append(trims.stream().filter(trim -> letters.allowTrim(trim.pieceId(), trim.remainder().startOffset(), log)).toList(), log));
+        limitCheck
+                .stillDue(decided)
+                .thenAccept(trims -> append(
+                        trims.stream()
+                                .filter(trim -> letters.allowTrim(
+                                        trim.pieceId(), trim.remainder().startOffset(), log))
+                                .toList(),
+                        log));
     }
 
     static void append(List<HistoryTrim> trims, ControlLog log) {

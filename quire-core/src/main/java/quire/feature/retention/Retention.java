@@ -68,7 +68,7 @@ public final class Retention implements JournalPart {
         this.network = network;
         this.limitCheck = limitCheck;
         this.schedule = new RetentionSchedule(replica, journal::nowMillis, catalog);
-this.letters = new AwaitedLetters(node, journal, network);
+        this.letters = new AwaitedLetters(node, journal, network);
         this.history = new HistoryTrimmer(journal, catalog, limitCheck, letters);
         this.sealed = new SealedPieceTrimmer(node, journal, network, searches);
     }
@@ -251,7 +251,9 @@ this.letters = new AwaitedLetters(node, journal, network);
 
     private CompletableFuture<Outcome> commit(CompletableFuture<List<Due<Payload.Trim>>> located, ControlLog log) {
         return located.thenComposeAsync(limitCheck::stillDue, node.engine())
-.thenApply(trims -> trims.stream().filter(trim -> letters.allowTrim(trim.partitionId(), trim.startOffset(), log)).toList())
+                .thenApply(trims -> trims.stream()
+                        .filter(trim -> letters.allowTrim(trim.partitionId(), trim.startOffset(), log))
+                        .toList())
                 .thenCompose(trims -> trims.isEmpty()
                         ? WatchedFuture.completedFuture(Outcome.OK)
                         : log.appendControl(new Payload.Trims(trims)));

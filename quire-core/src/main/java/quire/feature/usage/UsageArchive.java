@@ -118,7 +118,8 @@ public final class UsageArchive {
                     .append(
                             topic,
                             request.partition(),
-                            new BatchBytes(request.batch().array().clone()), false)
+                            new BatchBytes(request.batch().array().clone()),
+                            false)
                     .thenAccept(outcome -> {
                         if (outcome == Outcome.OK) {
                             node.network().reply(from, new UsageMessage.HoursArchived(request.id()));

@@ -1,10 +1,5 @@
 package quire.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import quire.simulator.TransactionalProducer;
-import quire.model.metadata.TenantId;
-import quire.feature.queues.delivery.QueueSettings;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
@@ -24,11 +21,14 @@ import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
+import quire.model.metadata.TenantId;
 import quire.simulator.Blueprint;
 import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.TransactionalProducer;
 
 /** The simulator's cleaners wait ten minutes for a worker, not a week. */
 class CompactedQueueTest {
@@ -76,7 +76,8 @@ class CompactedQueueTest {
         void anAbortedJobThatIsCleanedAwayCountsAsExpiredIfItsQueueWantedIt(String isolation, long expired) {
             configureGroup(QueueSettings.ISOLATION, isolation);
             order(QueueOrder.Verb.START);
-            var till = new TransactionalProducer(cluster, "acme.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
+            var till = new TransactionalProducer(
+                    cluster, "acme.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
             cluster.await(till.init());
             cluster.await(till.write(orders, "a=1"));
             cluster.await(till.end(false));
@@ -92,7 +93,8 @@ class CompactedQueueTest {
         }
 
         private void configureGroup(String name, String value) {
-            cluster.administer(new AdminCommand.ConfigureGroup("acme.workers", TenantId.NONE, Map.of(name, value), List.of()));
+            cluster.administer(
+                    new AdminCommand.ConfigureGroup("acme.workers", TenantId.NONE, Map.of(name, value), List.of()));
         }
 
         @Test

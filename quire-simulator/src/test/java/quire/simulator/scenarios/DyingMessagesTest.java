@@ -1,51 +1,24 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueOrder;
+import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.delivery.QueueSettings;
+import quire.feature.queues.state.Totals;
+import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
-import quire.feature.queues.state.Fate;
-import quire.feature.queues.state.Totals;
-import quire.simulator.Attempt;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import quire.feature.queues.Claim;
-import quire.feature.queues.QueueBudget;
-import quire.feature.queues.QueueDesk;
-import quire.feature.queues.QueueHost;
-import quire.feature.queues.QueueOrder;
-import quire.feature.queues.QueueResult;
-import quire.feature.queues.QueueStatus;
-import quire.feature.queues.QueueWorker;
-import quire.feature.queues.delivery.Acknowledgement;
-import quire.feature.queues.delivery.Lease;
-import quire.feature.queues.delivery.QueueSettings;
-import quire.feature.queues.delivery.Timestamps;
-import quire.feature.queues.state.Range;
-import quire.feature.tiering.SimulatedBucket;
-import quire.model.entry.Aborts;
-import quire.model.entry.BatchBytes;
-import quire.model.metadata.AdminCommand;
-import quire.model.metadata.NodeInfo;
-import quire.model.metadata.TenantId;
-import quire.simulator.Blueprint;
-import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.spi.BucketSettings;
-import quire.spi.ReadBarrier;
 
 class DyingMessagesTest extends QueueStory {
     @ParameterizedTest
@@ -133,7 +106,8 @@ class DyingMessagesTest extends QueueStory {
     }
 
     private void retainBriefly() {
-        cluster.administer(new AdminCommand.ConfigureTopic(jobs.topic().number(), Map.of(Topic.RETENTION_MS, "100"), List.of()));
+        cluster.administer(
+                new AdminCommand.ConfigureTopic(jobs.topic().number(), Map.of(Topic.RETENTION_MS, "100"), List.of()));
         cluster.runFor(ofSeconds(10));
     }
 }

@@ -1,55 +1,27 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.ArrayList;
-import quire.model.metadata.Quota;
-import quire.model.metadata.TenantCommand;
-import quire.model.metadata.Topic;
-import quire.feature.queues.state.Fate;
-import quire.feature.queues.state.Totals;
-import quire.simulator.Attempt;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
-import quire.feature.queues.QueueBudget;
 import quire.feature.queues.QueueDesk;
-import quire.feature.queues.QueueHost;
 import quire.feature.queues.QueueOrder;
-import quire.feature.queues.QueueResult;
-import quire.feature.queues.QueueStatus;
 import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
-import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.QueueSettings;
-import quire.feature.queues.delivery.Timestamps;
-import quire.feature.queues.state.Range;
-import quire.feature.tiering.SimulatedBucket;
-import quire.model.entry.Aborts;
-import quire.model.entry.BatchBytes;
-import quire.model.metadata.AdminCommand;
-import quire.model.metadata.NodeInfo;
-import quire.model.metadata.TenantId;
-import quire.simulator.Blueprint;
-import quire.simulator.SimulatedCluster;
-import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.spi.BucketSettings;
-import quire.spi.ReadBarrier;
 
 /** The worker also has a session with another node, for a second partition. The first message has one delivery left. */
 class LastDeliveryTest extends QueueStory {
-    private final SimulatedPartition other = cluster.createTopic("other", 8, Map.of()).stream().filter(each -> each.leader() != jobs.leader()).findFirst().orElseThrow();
+    private final SimulatedPartition other = cluster.createTopic("other", 8, Map.of()).stream()
+            .filter(each -> each.leader() != jobs.leader())
+            .findFirst()
+            .orElseThrow();
     private final QueueDesk otherDesk = other.leader().broker().service(QueueDesk.class);
     private final QueueWorker otherSession = new QueueWorker("g", "member");
 
@@ -121,7 +93,8 @@ class LastDeliveryTest extends QueueStory {
 
         otherDesk.claim(new QueueWorker("g", "member"), there);
 
-        assertThat(take(worker, 9).size() + send(cluster.await(there.grant())).size()).isOne();
+        assertThat(take(worker, 9).size() + send(cluster.await(there.grant())).size())
+                .isOne();
     }
 
     @Test
@@ -140,7 +113,10 @@ class LastDeliveryTest extends QueueStory {
         reconnect();
         takeElsewhere();
 
-        assertThat(Stream.generate(() -> takeWaiting(worker, Duration.ofMillis(100))).limit(310).flatMap(List::stream)).containsExactly("0#2");
+        assertThat(Stream.generate(() -> takeWaiting(worker, Duration.ofMillis(100)))
+                        .limit(310)
+                        .flatMap(List::stream))
+                .containsExactly("0#2");
         reconnect();
 
         assertThat(dropped()).isZero();
@@ -167,6 +143,9 @@ class LastDeliveryTest extends QueueStory {
     }
 
     private void acceptElsewhere(long offset) {
-        cluster.await(otherDesk.acknowledge(otherSession, other.id(), List.of(new Acknowledgement(offset, offset + 1, Acknowledgement.Type.ACCEPT))));
+        cluster.await(otherDesk.acknowledge(
+                otherSession,
+                other.id(),
+                List.of(new Acknowledgement(offset, offset + 1, Acknowledgement.Type.ACCEPT))));
     }
 }

@@ -1,28 +1,14 @@
 package quire.simulator.scenarios;
 
-import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.ArrayList;
-import quire.model.metadata.Quota;
-import quire.model.metadata.TenantCommand;
-import quire.model.metadata.Topic;
-import quire.feature.queues.state.Fate;
-import quire.feature.queues.state.Totals;
-import quire.simulator.Attempt;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
-import quire.feature.queues.QueueBudget;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueHost;
 import quire.feature.queues.QueueOrder;
@@ -30,22 +16,15 @@ import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
-import quire.feature.queues.delivery.Lease;
-import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Range;
-import quire.feature.tiering.SimulatedBucket;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
-import quire.model.metadata.NodeInfo;
 import quire.model.metadata.TenantId;
 import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
-import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.spi.BucketSettings;
-import quire.spi.ReadBarrier;
 
 /** A partition with three messages, a queue on it, and one worker. */
 abstract class QueueStory {
@@ -65,9 +44,11 @@ abstract class QueueStory {
     }
 
     /** No message is delayed, and a letter's text lists its messages' offsets. */
-final class Host implements QueueHost {
-@Override
-public Executor parser() { return Runnable::run; }
+    final class Host implements QueueHost {
+        @Override
+        public Executor parser() {
+            return Runnable::run;
+        }
 
         @Override
         public long wallMillis() {
@@ -85,10 +66,19 @@ public Executor parser() { return Runnable::run; }
         public QueueHost.Letters deadLettersOf(
                 List<BatchBytes> batches, List<Range> dying, Aborts aborts, QueueHost.Postmark postmark) {
             long end = batches.getLast().endOffset();
-List<Range> copied = dying.stream().filter(range -> range.from() < end).map(range -> range.between(range.from(), Math.min(end, range.to()))).toList();
-String text = copied.stream().map(range -> range.from() + "-" + range.to()).toList().toString();
-SimulatedPartition target = cluster.partitions().stream().filter(each -> each.id() == postmark.target().partitionId(0)).findAny().orElseThrow();
-return new QueueHost.Letters(target.batchWrittenBy(jobs.leader(), text), copied, end);
+            List<Range> copied = dying.stream()
+                    .filter(range -> range.from() < end)
+                    .map(range -> range.between(range.from(), Math.min(end, range.to())))
+                    .toList();
+            String text = copied.stream()
+                    .map(range -> range.from() + "-" + range.to())
+                    .toList()
+                    .toString();
+            SimulatedPartition target = cluster.partitions().stream()
+                    .filter(each -> each.id() == postmark.target().partitionId(0))
+                    .findAny()
+                    .orElseThrow();
+            return new QueueHost.Letters(target.batchWrittenBy(jobs.leader(), text), copied, end);
         }
 
         @Override

@@ -4,18 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueBudget;
-import quire.feature.queues.QueueDesk;
-import quire.feature.queues.QueueHost;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStatus;
@@ -23,18 +15,12 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.QueueSettings;
-import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Range;
 import quire.feature.tiering.SimulatedBucket;
-import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
-import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
-import quire.model.metadata.TenantId;
-import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
-import quire.simulator.SimulatedPartition;
 import quire.spi.BucketSettings;
 import quire.spi.ReadBarrier;
 
@@ -265,5 +251,4 @@ class QueueTest extends QueueStory {
             say(from, from + 1000, Acknowledgement.Type.REJECT);
         }
     }
-
 }

@@ -98,12 +98,12 @@ class SharePartitionComparisonTest {
         private void fetch(String worker) {
             int most = quires.readyCount() > 0 ? 1 : random.nextInt(1, 8);
             var lease = new Lease(worker, 1000, () -> 0, true);
-var window = new Window(0, endOffset);
-if (quires.isSuspectNext(window)) {
-quires.lockSuspect(lease, window);
-} else {
-quires.lock(lease, most, true, Deliveries.MAX_UNFINISHED, window, OffsetGaps.NONE);
-}
+            var window = new Window(0, endOffset);
+            if (quires.isSuspectNext(window)) {
+                quires.lockSuspect(lease, window);
+            } else {
+                quires.lock(lease, most, true, Deliveries.MAX_UNFINISHED, window, OffsetGaps.NONE);
+            }
             assertThat(lease.trySend()).isTrue();
             Map<Long, Integer> lent = new TreeMap<>();
             lease.deliveries()

@@ -1,8 +1,8 @@
 package quire.feature.queues.delivery;
 
-import quire.feature.queues.state.Fate;
 import java.util.ArrayList;
 import java.util.List;
+import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 
@@ -50,8 +50,15 @@ final class Backlog {
 
     List<Range> removeAll() {
         List<Range> all = new ArrayList<>();
-        ready.remove(0, Long.MAX_VALUE).forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), 0)));
-        waiting.remove(0, Long.MAX_VALUE).forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value().deliveries(), run.value().dueMillis())));
+        ready.remove(0, Long.MAX_VALUE)
+                .forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), 0)));
+        waiting.remove(0, Long.MAX_VALUE)
+                .forEach(run -> all.add(new Range(
+                        run.from(),
+                        run.to(),
+                        Fate.AVAILABLE,
+                        run.value().deliveries(),
+                        run.value().dueMillis())));
         return all;
     }
 

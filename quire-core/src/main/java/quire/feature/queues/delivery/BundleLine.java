@@ -39,8 +39,10 @@ final class BundleLine {
         ranges.forEach(range -> changes.add(Range.finished(range.from(), range.to(), Fate.SKIPPED)));
         Deque<Range> left = new ArrayDeque<>(ranges);
         while (!left.isEmpty()) {
-            boolean fillsLast = bundles.all().size() > 1 && bundles.all().getLast().count() < Bundle.MAX_MESSAGES;
-            List<Range> joined = new ArrayList<>(fillsLast ? bundles.all().getLast().ranges() : List.of());
+            boolean fillsLast =
+                    bundles.all().size() > 1 && bundles.all().getLast().count() < Bundle.MAX_MESSAGES;
+            List<Range> joined =
+                    new ArrayList<>(fillsLast ? bundles.all().getLast().ranges() : List.of());
             joined.addAll(takeFirst(left, Bundle.MAX_MESSAGES - Range.countOf(joined)));
             joined.sort(Comparator.comparingLong(Range::from));
             put(Bundle.of(fillsLast ? bundles.all().getLast().number() : changes.nextBundleNumber(), joined));
@@ -64,7 +66,9 @@ final class BundleLine {
 
     private static List<Range> takeFirst(Deque<Range> ranges, long most) {
         List<Range> taken = new ArrayList<>();
-        for (long wanted = most; wanted > 0 && !ranges.isEmpty(); wanted -= taken.getLast().count()) {
+        for (long wanted = most;
+                wanted > 0 && !ranges.isEmpty();
+                wanted -= taken.getLast().count()) {
             Range range = ranges.removeFirst();
             long end = Math.min(range.to(), range.from() + wanted);
             taken.add(range.between(range.from(), end));

@@ -1,18 +1,15 @@
 package quire.feature.queues.delivery;
 
-import java.util.function.BooleanSupplier;
-import quire.feature.queues.state.QueueState;
-import quire.feature.queues.delivery.Locks.Lock;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import quire.feature.queues.delivery.Locks.Lock;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueRow;
+import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Range;
 import quire.model.OffsetGaps;
 
@@ -36,7 +33,11 @@ public final class Deliveries {
 
     public static final long NEVER = Long.MAX_VALUE;
 
-private enum Failure {RELEASED, EXPIRED, LEFT}
+    private enum Failure {
+        RELEASED,
+        EXPIRED,
+        LEFT
+    }
 
     private final PendingChanges changes;
     private final Backlog usual = new Backlog();
@@ -80,7 +81,13 @@ private enum Failure {RELEASED, EXPIRED, LEFT}
     public long startOffset() {
         long start =
                 delays.isEmpty() ? nextOffset : delays.stretches().getFirst().from();
-        return LongStream.of(usual.firstOffset(), suspects.firstOffset(), failing.firstOffset(), locked.firstOffset(), dying.firstOffset()).reduce(start, Math::min);
+        return LongStream.of(
+                        usual.firstOffset(),
+                        suspects.firstOffset(),
+                        failing.firstOffset(),
+                        locked.firstOffset(),
+                        dying.firstOffset())
+                .reduce(start, Math::min);
     }
 
     /** {@link Long#MAX_VALUE} if none is ready. */
@@ -152,7 +159,9 @@ private enum Failure {RELEASED, EXPIRED, LEFT}
 
     /** No lock runs out, and no wait ends, before this time. */
     public long dueMillis() {
-        return Math.min(Math.min(locked.expiryMillis(), suspects.dueMillis()), Math.min(usual.dueMillis(), failing.dueMillis()));
+        return Math.min(
+                Math.min(locked.expiryMillis(), suspects.dueMillis()),
+                Math.min(usual.dueMillis(), failing.dueMillis()));
     }
 
     /** Whether new messages become ready only through a {@link DelaySweep}. */
@@ -185,7 +194,8 @@ private enum Failure {RELEASED, EXPIRED, LEFT}
      */
     public void lock(Lease lease, int most, boolean mayGoAlone, long room, Window window, OffsetGaps gaps) {
         long wanted = Math.min(most, settings.maxLocks() - locked.count());
-        OffsetMap.Run<Integer> retried = mayGoAlone && wanted > 0 ? failing.next(window, room > 0 || locked.count() < BundleLine.STEP) : null;
+        OffsetMap.Run<Integer> retried =
+                mayGoAlone && wanted > 0 ? failing.next(window, room > 0 || locked.count() < BundleLine.STEP) : null;
         if (retried == null || !isTurnOfFailing) {
             lockUsual(lease, wanted, mayGoAlone, room, window, gaps);
         }
@@ -244,7 +254,16 @@ private enum Failure {RELEASED, EXPIRED, LEFT}
                     case GAP -> changes.add(Range.finished(run.from(), run.to(), Fate.SKIPPED));
                     case ACCEPT -> changes.add(Range.finished(run.from(), run.to(), Fate.ACCEPTED));
                     case RELEASE -> retry(run, Failure.RELEASED, nowMillis);
-                    case REJECT -> change(new Range(run.from(), run.to(), Fate.REJECTED, run.value().deliveries(), 0), false, nowMillis);
+                    case REJECT ->
+                        change(
+                                new Range(
+                                        run.from(),
+                                        run.to(),
+                                        Fate.REJECTED,
+                                        run.value().deliveries(),
+                                        0),
+                                false,
+                                nowMillis);
                     case RENEW -> locked.renew(run, nowMillis + settings.lockMillis());
                 }
             }
@@ -255,13 +274,16 @@ private enum Failure {RELEASED, EXPIRED, LEFT}
     private void retry(OffsetMap.Run<Lock> run, Failure failure, long nowMillis) {
         int deliveries = run.value().deliveries();
         boolean isSilent = failure != Failure.RELEASED;
-        boolean counts = !(isSilent && isLastAfter(deliveries - 1)) || run.value().lease().isIsolated();
-        long backoffMillis = settings.backoffMillisAfter(deliveries, failure == Failure.LEFT, run.from() + 31 * nowMillis);
+        boolean counts = !(isSilent && isLastAfter(deliveries - 1))
+                || run.value().lease().isIsolated();
+        long backoffMillis =
+                settings.backoffMillisAfter(deliveries, failure == Failure.LEFT, run.from() + 31 * nowMillis);
         long dueMillis = backoffMillis == 0 ? 0 : nowMillis + backoffMillis;
         change(
                 counts && settings.isLast(deliveries)
                         ? new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0)
-                        : new Range(run.from(), run.to(), Fate.AVAILABLE, counts ? deliveries : deliveries - 1, dueMillis),
+                        : new Range(
+                                run.from(), run.to(), Fate.AVAILABLE, counts ? deliveries : deliveries - 1, dueMillis),
                 isSilent,
                 nowMillis);
     }
@@ -342,8 +364,8 @@ private enum Failure {RELEASED, EXPIRED, LEFT}
         delays = delays.from(startOffset);
         if (unfinishedCount() > locked.count()) {
             removeUnlocked(0, startOffset);
-failing.line.bundles.removeBefore(startOffset);
-dying.line.bundles.removeBefore(startOffset);
+            failing.line.bundles.removeBefore(startOffset);
+            dying.line.bundles.removeBefore(startOffset);
         }
     }
 

@@ -19,7 +19,7 @@ public final class Lease {
     private final Object holder;
     private final int lockMillis;
     private final LongSupplier clock;
-private final boolean isIsolated;
+    private final boolean isIsolated;
     private final AtomicLong sentMillis = new AtomicLong(UNSENT);
     private final List<Delivery> deliveries = new ArrayList<>(1);
     private int count;
@@ -30,7 +30,7 @@ private final boolean isIsolated;
      * @param isIsolated whether its holder has nothing else, from any node
      */
     public Lease(Object holder, int lockMillis, LongSupplier clock, boolean isIsolated) {
-this.isIsolated = isIsolated;
+        this.isIsolated = isIsolated;
         this.holder = holder;
         this.lockMillis = lockMillis;
         this.clock = clock;
@@ -66,8 +66,8 @@ this.isIsolated = isIsolated;
     }
 
     boolean isIsolated() {
-return isIsolated;
-}
+        return isIsolated;
+    }
 
     boolean isHeldBy(Object worker) {
         return holder == worker;

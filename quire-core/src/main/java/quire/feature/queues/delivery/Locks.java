@@ -39,7 +39,8 @@ final class Locks {
     }
 
     void renew(OffsetMap.Run<Lock> run, long untilMillis) {
-        locked.add(run.from(), run.to(), new Lock(run.value().lease(), run.value().deliveries(), untilMillis));
+        locked.add(
+                run.from(), run.to(), new Lock(run.value().lease(), run.value().deliveries(), untilMillis));
     }
 
     boolean isAnyHeldBy(Object worker) {

@@ -22,7 +22,8 @@ final class PendingChanges {
     PendingChanges(QueueRow row) {
         this.group = row.group();
         this.generation = row.generation();
-        this.lastBundleNumber = row.bundles().isEmpty() ? 0 : row.bundles().getLast().number();
+        this.lastBundleNumber =
+                row.bundles().isEmpty() ? 0 : row.bundles().getLast().number();
     }
 
     long nextBundleNumber() {

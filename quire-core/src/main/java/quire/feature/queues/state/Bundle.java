@@ -1,11 +1,11 @@
 package quire.feature.queues.state;
 
-import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.zip.DeflaterInputStream;
@@ -41,13 +41,17 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         long end = 0;
         long dueMillis = 0;
         for (Range range : ranges) {
-            out.int64(range.from() - end).int32((int) range.count()).constant(range.fate()).int32(range.deliveries());
+            out.int64(range.from() - end)
+                    .int32((int) range.count())
+                    .constant(range.fate())
+                    .int32(range.deliveries());
             end = range.to();
             dueMillis = Math.max(dueMillis, range.dueMillis());
         }
         Range first = ranges.getFirst();
         byte[] bytes = filter(out.toArray(), DeflaterInputStream::new);
-        return new Bundle(number, first.fate().isDying(), first.from(), end, (int) Range.countOf(ranges), dueMillis, bytes);
+        return new Bundle(
+                number, first.fate().isDying(), first.from(), end, (int) Range.countOf(ranges), dueMillis, bytes);
     }
 
     /** In order. */
@@ -58,7 +62,8 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         while (!in.isAtEnd()) {
             long start = end + in.int64();
             end = start + in.int32();
-            ranges.add(new Range(Math.max(from, start), Math.min(to, end), in.constant(Fate.values()), in.int32(), dueMillis));
+            ranges.add(new Range(
+                    Math.max(from, start), Math.min(to, end), in.constant(Fate.values()), in.int32(), dueMillis));
         }
         ranges.removeIf(range -> range.count() <= 0);
         return ranges;
@@ -77,10 +82,18 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         if (count == 0 || (start <= from && to <= end)) {
             return this;
         }
-        List<Range> kept = new Bundle(number, isDying, Math.max(from, start), Math.min(to, end), count, dueMillis, bytes).ranges();
+        List<Range> kept =
+                new Bundle(number, isDying, Math.max(from, start), Math.min(to, end), count, dueMillis, bytes).ranges();
         return kept.isEmpty()
                 ? new Bundle(number, isDying, 0, 0, 0, 0, new byte[0])
-                : new Bundle(number, isDying, kept.getFirst().from(), kept.getLast().to(), (int) Range.countOf(kept), dueMillis, bytes);
+                : new Bundle(
+                        number,
+                        isDying,
+                        kept.getFirst().from(),
+                        kept.getLast().to(),
+                        (int) Range.countOf(kept),
+                        dueMillis,
+                        bytes);
     }
 
     Bundle dueAt(long millis) {
@@ -93,7 +106,13 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
     }
 
     void write(ByteWriter out) {
-        out.int64(number).bool(isDying).int64(from).int64(to).int32(count).int64(dueMillis).bytes(bytes);
+        out.int64(number)
+                .bool(isDying)
+                .int64(from)
+                .int64(to)
+                .int32(count)
+                .int64(dueMillis)
+                .bytes(bytes);
     }
 
     static Bundle read(ByteReader in) {
@@ -102,7 +121,14 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Bundle that && number == that.number && isDying == that.isDying && from == that.from && to == that.to && count == that.count && dueMillis == that.dueMillis && Arrays.equals(bytes, that.bytes);
+        return other instanceof Bundle that
+                && number == that.number
+                && isDying == that.isDying
+                && from == that.from
+                && to == that.to
+                && count == that.count
+                && dueMillis == that.dueMillis
+                && Arrays.equals(bytes, that.bytes);
     }
 
     @Override

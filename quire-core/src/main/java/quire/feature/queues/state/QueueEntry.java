@@ -28,14 +28,22 @@ public sealed interface QueueEntry extends FeaturePayload {
     record DropQueue(long pieceId, String group, long ticket) implements QueueEntry {}
 
     /** The offsets up to {@code nextOffset} become available, and then the changes are made in order. Each bundle replaces the one with its number. */
-    record UpdateQueue(long pieceId, String group, long generation, long nextOffset, List<Range> changes, Delays delays, @Since(2) List<Bundle> bundles)
+    record UpdateQueue(
+            long pieceId,
+            String group,
+            long generation,
+            long nextOffset,
+            List<Range> changes,
+            Delays delays,
+            @Since(2) List<Bundle> bundles)
             implements QueueEntry {
         @Override
         public int fieldBytes() {
             return 48
                     + group.length()
                     + Range.BYTES * changes.size()
-                    + Stretch.BYTES * delays.stretches().size() + bundles.stream().mapToInt(Bundle::weight).sum();
+                    + Stretch.BYTES * delays.stretches().size()
+                    + bundles.stream().mapToInt(Bundle::weight).sum();
         }
     }
 
@@ -85,12 +93,14 @@ public sealed interface QueueEntry extends FeaturePayload {
                             .int64(m.generation())
                             .int64(m.nextOffset())
                             .structs(m.changes(), Range::write)
-                            .struct(m.delays(), Delays::write).structs(m.bundles(), Bundle::write),
+                            .struct(m.delays(), Delays::write)
+                            .structs(m.bundles(), Bundle::write),
                     in -> new UpdateQueue(
                             in.int64(),
                             in.string(),
                             in.int64(),
                             in.int64(),
                             in.structs(Range::read),
-                            in.struct(Delays::read), in.structs(Bundle::read)));
+                            in.struct(Delays::read),
+                            in.structs(Bundle::read)));
 }

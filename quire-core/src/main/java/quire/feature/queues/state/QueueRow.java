@@ -1,7 +1,7 @@
 package quire.feature.queues.state;
 
-import java.util.function.LongUnaryOperator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Since;
@@ -24,18 +24,16 @@ public record QueueRow(
         Delays delays,
         Totals totals,
         @Since(2) long sparedUntilMillis,
-@Since(2) List<Bundle> bundles) {
+        @Since(2) List<Bundle> bundles) {
     /** The same with its times counted from another origin. One that has passed becomes 0. */
     QueueRow retimed(long oldNowMillis, long newNowMillis) {
         LongUnaryOperator retime = millis -> millis > oldNowMillis ? millis - oldNowMillis + newNowMillis : 0;
-List<Bundle> line = bundles.stream().map(each -> each.dueAt(retime.applyAsLong(each.dueMillis()))).toList();
+        List<Bundle> line = bundles.stream()
+                .map(each -> each.dueAt(retime.applyAsLong(each.dueMillis())))
+                .toList();
         List<Range> ranges = unfinished.stream()
                 .map(each -> new Range(
-                        each.from(),
-                        each.to(),
-                        each.fate(),
-                        each.deliveries(),
-                        retime.applyAsLong(each.dueMillis())))
+                        each.from(), each.to(), each.fate(), each.deliveries(), retime.applyAsLong(each.dueMillis())))
                 .toList();
         long spared = sparedUntilMillis == 0 ? 0 : Math.max(1, sparedUntilMillis - oldNowMillis) + newNowMillis;
         return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals, spared, line);
@@ -55,7 +53,11 @@ List<Bundle> line = bundles.stream().map(each -> each.dueAt(retime.applyAsLong(e
                 ranges,
                 delays.before(end),
                 totals,
-sparedUntilMillis, bundles.stream().map(each -> each.within(0, end)).filter(each -> each.count() > 0).toList());
+                sparedUntilMillis,
+                bundles.stream()
+                        .map(each -> each.within(0, end))
+                        .filter(each -> each.count() > 0)
+                        .toList());
     }
 
     void write(ByteWriter out) {
@@ -66,7 +68,8 @@ sparedUntilMillis, bundles.stream().map(each -> each.within(0, end)).filter(each
                 .structs(unfinished, Range::write)
                 .struct(delays, Delays::write)
                 .struct(totals, Totals::write)
-                .int64(sparedUntilMillis).structs(bundles, Bundle::write);
+                .int64(sparedUntilMillis)
+                .structs(bundles, Bundle::write);
     }
 
     static QueueRow read(ByteReader in) {
@@ -78,6 +81,7 @@ sparedUntilMillis, bundles.stream().map(each -> each.within(0, end)).filter(each
                 in.structs(Range::read),
                 in.struct(Delays::read),
                 in.struct(Totals::read),
-in.int64(), in.structs(Bundle::read));
+                in.int64(),
+                in.structs(Bundle::read));
     }
 }

@@ -1,7 +1,7 @@
 package quire.feature.queues.state;
 
-import java.util.stream.LongStream;
 import java.util.List;
+import java.util.stream.LongStream;
 import quire.model.OffsetGaps;
 
 /** One queue's committed state. {@link QueueRow} explains the fields. */
@@ -48,7 +48,8 @@ public final class QueueState {
     public static long weightOf(String group, long looseMessages, Delays delays, long bundlesWeight) {
         return ROW_BYTES
                 + group.length()
-                + Range.BYTES * Math.max(looseMessages, bundlesWeight == 0 ? 0 : UNBUNDLED_MESSAGES) + bundlesWeight
+                + Range.BYTES * Math.max(looseMessages, bundlesWeight == 0 ? 0 : UNBUNDLED_MESSAGES)
+                + bundlesWeight
                 + (long) Stretch.BYTES * delays.stretches().size();
     }
 
@@ -71,7 +72,10 @@ public final class QueueState {
     /** {@link Long#MAX_VALUE} if none is dying. */
     public long firstDyingOffset() {
         return LongStream.concat(
-                        unfinished.runs().stream().filter(run -> run.value().fate().isDying()).limit(dying > 0 ? 1 : 0).mapToLong(OffsetMap.Run::from),
+                        unfinished.runs().stream()
+                                .filter(run -> run.value().fate().isDying())
+                                .limit(dying > 0 ? 1 : 0)
+                                .mapToLong(OffsetMap.Run::from),
                         bundles.all().stream().filter(Bundle::isDying).mapToLong(Bundle::from))
                 .reduce(Long.MAX_VALUE, Math::min);
     }
@@ -99,7 +103,16 @@ public final class QueueState {
                         run.value().deliveries(),
                         run.value().dueMillis()))
                 .toList();
-        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals(), sparedUntilMillis, List.copyOf(bundles.all()));
+        return new QueueRow(
+                group,
+                generation,
+                ticket,
+                nextOffset,
+                ranges,
+                delays,
+                totals(),
+                sparedUntilMillis,
+                List.copyOf(bundles.all()));
     }
 
     /** False if it has seen that ticket or a later one. */
@@ -150,7 +163,8 @@ public final class QueueState {
 
     void expireBefore(long startOffset, OffsetGaps gaps) {
         take(0, startOffset).forEach(run -> expired += run.count());
-        expired += bundles.removeBefore(startOffset) + gaps.countOutside(nextOffset, startOffset)
+        expired += bundles.removeBefore(startOffset)
+                + gaps.countOutside(nextOffset, startOffset)
                 + delays.count()
                 - delays.from(startOffset).count();
         nextOffset = Math.max(nextOffset, startOffset);

@@ -146,7 +146,15 @@ public final class Queues implements JournalStateMachine {
     private static QueueState started(QueueEntry.StartQueue start, PieceView piece) {
         long offset = Math.max(piece.firstRetainedOffset(), Math.min(start.startOffset(), piece.nextOffset()));
         return new QueueState(new QueueRow(
-                start.group(), start.ticket(), start.ticket(), offset, List.of(), Delays.NONE, Totals.NONE, 0, List.of()));
+                start.group(),
+                start.ticket(),
+                start.ticket(),
+                offset,
+                List.of(),
+                Delays.NONE,
+                Totals.NONE,
+                0,
+                List.of()));
     }
 
     private void edit(long pieceId, QueueState queue, Runnable change) {

@@ -44,6 +44,7 @@ public final class UnfinishedOffsets {
                 .filter(bundle -> bundle.from() < to && from < bundle.to())
                 .flatMap(bundle -> bundle.ranges().stream())
                 .forEach(range -> bundled.set(
-                        Math.clamp(range.from() - from, 0, OPENED_OFFSETS), Math.clamp(range.to() - from, 0, OPENED_OFFSETS)));
+                        Math.clamp(range.from() - from, 0, OPENED_OFFSETS),
+                        Math.clamp(range.to() - from, 0, OPENED_OFFSETS)));
     }
 }

@@ -26,7 +26,8 @@ class BundlesTest {
     private record Failed(int deliveries, long atMillis) {}
 
     private final NavigableMap<Long, Failed> unfinished = new TreeMap<>();
-    private QueueState committed = new QueueState(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()));
+    private QueueState committed =
+            new QueueState(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()));
     private Deliveries leader = new Deliveries(committed.row(), QueueSettings.DEFAULTS, 0);
     private long startOffset;
     private long nowMillis;
@@ -63,7 +64,8 @@ class BundlesTest {
         commit();
         assertThat(committed.row().bundles()).isNotEmpty();
         assertThat(offsetsOf(committed.row())).isEqualTo(List.copyOf(unfinished.keySet()));
-        assertThat(offsetsOf(committed.row().before(3000))).isEqualTo(List.copyOf(unfinished.headMap(3000L).keySet()));
+        assertThat(offsetsOf(committed.row().before(3000)))
+                .isEqualTo(List.copyOf(unfinished.headMap(3000L).keySet()));
 
         long end = leader.nextOffset();
         long since = nowMillis;
@@ -102,9 +104,11 @@ class BundlesTest {
         Failed before = fails ? unfinished.put(offset, new Failed(deliveries, nowMillis)) : unfinished.remove(offset);
         assertThat(deliveries).isEqualTo(before == null ? 1 : before.deliveries() + 1);
         if (before != null) {
-            assertThat(nowMillis - before.atMillis()).isGreaterThanOrEqualTo(Math.min(60_000, 500L << Math.min(9, before.deliveries())));
+            assertThat(nowMillis - before.atMillis())
+                    .isGreaterThanOrEqualTo(Math.min(60_000, 500L << Math.min(9, before.deliveries())));
         }
-        return new Acknowledgement(offset, offset + 1, fails ? Acknowledgement.Type.RELEASE : Acknowledgement.Type.ACCEPT);
+        return new Acknowledgement(
+                offset, offset + 1, fails ? Acknowledgement.Type.RELEASE : Acknowledgement.Type.ACCEPT);
     }
 
     private void commit() {
@@ -132,6 +136,9 @@ class BundlesTest {
     }
 
     private static List<Long> offsetsOf(QueueRow row) {
-        return LongStream.range(0, row.nextOffset()).filter(new UnfinishedOffsets(row)::contains).boxed().toList();
+        return LongStream.range(0, row.nextOffset())
+                .filter(new UnfinishedOffsets(row)::contains)
+                .boxed()
+                .toList();
     }
 }

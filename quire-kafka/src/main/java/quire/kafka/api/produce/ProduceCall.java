@@ -283,7 +283,8 @@ final class ProduceCall {
                     timeoutMillis,
                     session.connectionFor(exchange, write.client),
                     wantsReply,
-                    transaction, false);
+                    transaction,
+                    false);
             if (mayBeForwarded(batch)) {
                 session.noteGatedWrite(exchange, topic.number());
                 session.forwarder(directory.broker(), exchange)

@@ -1,6 +1,5 @@
 package quire.kafka.api.queue;
 
-import quire.feature.queues.QueueWorker;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ShareRequestMetadata;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueWorker;
 import quire.kafka.Caller;
 import quire.kafka.api.fetch.CursorAllowance;
 import quire.kafka.cluster.PartitionRef;

@@ -1,0 +1,26 @@
+# A good job died of a last delivery that nobody read
+<!-- index: Consumer groups and queues | Silence kills a message only if it was all that its worker had, from any node -->
+
+An independent test of queues found it, and [the first fix](jobs-were-dropped-by-default.md) left it for groups with a limit or a dead-letter topic.
+
+**Cause.** A client fetches from all its nodes at once. A last delivery could lie unread while the worker did another node's jobs and closed, or share a poll with a job that ended the worker. Each node saw only its own reply.
+
+**Fix.** Silence now kills only under an isolated lease. A message whose previous delivery ended in silence is a suspect. When a fetch finds one, its leader asks every other leader to lend that member nothing, and whether
+it holds locks there. Fetches end empty until it holds none. The fetch that then gets the message is a new one, so the application was polling and its buffer was empty. Any other last delivery that ends in silence isn't counted.
+
+| option | verdict |
+|---|---|
+| Guess from a session's fetches whether its application is attentive | That was the first fix. It can't see other nodes, and N last deliveries could take N times two minutes. Deleted |
+| Never count silence | A job that ends its workers would never die |
+| Repeat a silent last delivery a few times | It only lowers the odds, and every such job exceeds its limit |
+| Ask the other nodes afterwards whether the worker had anything | A busy worker always has, so a poison job in a busy queue would never die |
+| Isolate every last delivery | After an outage downstream, thousands of released jobs would each make a worker drain |
+| Isolate only after silence | **Chosen.** A job that always fails in the same way has exactly its limit |
+
+**What no node can tell.** After an empty poll, Java's client goes on fetching in the background. A worker that then closes, or sleeps through the lock, sends exactly what one does that took the job and failed on it.
+That takes an idle worker that stops within the instant of a last delivery. With a limit of 1 the group has asked for no second delivery, so silence still kills. Until an upgrade is finalised, a worker is isolated on one node only.
+
+**Cost.** One round of messages to the other leaders for each such delivery, and that worker fetches nothing ahead meanwhile. A job that is released until its last delivery, and then ends in silence, comes once more than its limit.
+Three kinds of message, from cluster version 2.
+
+**Tests.** `LastDeliveryTest`.
