@@ -66,7 +66,7 @@ final class NodeCommand implements Callable<Integer> {
                 names = "--controllers",
                 required = true,
                 paramLabel = "ID@HOST:PORT,...",
-                description = "The 3 or 5 founding controllers. The same on every node.")
+                description = "The seeds: at first, the 3 or 5 founding controllers.")
         String controllers;
 
         NodeConfig with(Settings settings) {

@@ -168,7 +168,7 @@ public final class TenantCommands {
     @Command(
             name = "rotate",
             description =
-                    "Give a login a new password, which closes its connections; or add an owner named TENANT.LABEL.",
+                    "Give a login a new password, which closes its connections; or add another, named TENANT.LABEL.",
             footer = """
 
                     Example, with no gap in service:
