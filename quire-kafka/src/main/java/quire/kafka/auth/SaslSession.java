@@ -157,9 +157,9 @@ final class SaslSession implements ClientSession {
             refuse(exchange, Errors.ILLEGAL_SASL_STATE, "A connection logs in once, after a SaslHandshake.");
             return;
         }
-        stranger.work(() -> current.next(message))
+        exchange.giveUpIfFails(stranger.work(() -> current.next(message))
                 .exceptionally(_ -> SaslExchange.MALFORMED)
-                .thenAcceptAsync(step -> take(step, exchange), exchange.loop());
+                .thenAcceptAsync(step -> take(step, exchange), exchange.loop()));
     }
 
     private void take(SaslExchange.Step step, InFlightRequest exchange) {
@@ -185,7 +185,7 @@ final class SaslSession implements ClientSession {
 
     /** The catalog here may lack a login, a password or a resumption that has been confirmed. */
     private void refuseIfCertain(InFlightRequest exchange, SaslExchange.Refused refused, String message) {
-        lobby.directory
+        exchange.giveUpIfFails(lobby.directory
                 .sync()
                 .thenAcceptAsync(
                         synced -> {
@@ -201,7 +201,7 @@ final class SaslSession implements ClientSession {
                                 hangUp(exchange);
                             }
                         },
-                        exchange.loop());
+                        exchange.loop()));
     }
 
     /** Clients give up for good after an error, but try again after a close. */

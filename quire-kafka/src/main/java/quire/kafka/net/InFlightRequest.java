@@ -23,6 +23,7 @@ import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.Screen;
 import quire.model.RequestCancellation;
+import quire.model.UnexpectedFailure;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class InFlightRequest {
@@ -188,7 +189,7 @@ public final class InFlightRequest {
                 .execute(
                         () -> {
                             long began = THREADS.getCurrentThreadCpuTime();
-                            task.run();
+                            guarded(task).run();
                             allowance().chargeTime(THREADS.getCurrentThreadCpuTime() - began);
                             admittedDebtMillis = allowance().workDebtMillis(header.apiKey());
                         },
@@ -206,7 +207,7 @@ public final class InFlightRequest {
 
     /** Runs a long check of batches beside the loop. */
     public void inspect(Runnable task) {
-        share.inspector().execute(task, () -> !isAbandoned() && isInDebtToOthers());
+        share.inspector().execute(guarded(task), () -> !isAbandoned() && isInDebtToOthers());
     }
 
     /** Takes over any {@link PooledRecords} in the response. */
@@ -374,6 +375,31 @@ public final class InFlightRequest {
         finishWithoutReply();
     }
 
+    /** For a step that nobody waits for. If it throws, the client hears by a close, instead of waiting for ever. */
+    public Runnable guarded(Runnable step) {
+        return () -> {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                UnexpectedFailure.reportIfBug(e);
+                giveUpSoon(e);
+            }
+        };
+    }
+
+    /** The same for the end of a chain of futures. */
+    public void giveUpIfFails(CompletableFuture<?> steps) {
+        var _ = steps.whenComplete((_, failure) -> {
+            if (failure != null) {
+                giveUpSoon(failure);
+            }
+        });
+    }
+
+    private void giveUpSoon(Throwable failure) {
+        loop().execute(() -> giveUp(failure.toString()));
+    }
+
     void finishFromAnyThread(@Nullable Reply encoded) {
         if (loop().isCurrentThread()) {
             finish(encoded);
@@ -383,6 +409,13 @@ public final class InFlightRequest {
     }
 
     private void finish(@Nullable Reply encoded) {
+        if (finished) {
+            // It was given up while part of its work was under way.
+            if (encoded != null) {
+                encoded.release();
+            }
+            return;
+        }
         finished = true;
         reply = encoded;
         releaseRequest();

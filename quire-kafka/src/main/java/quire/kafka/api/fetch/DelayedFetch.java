@@ -275,7 +275,7 @@ final class DelayedFetch implements Runnable {
 
     private <T> void await(CompletableFuture<T> future, Executor onLoop, Consumer<T> then) {
         become(State.BUSY);
-        future.whenCompleteAsync(
+        exchange.giveUpIfFails(future.whenCompleteAsync(
                 (result, failure) -> {
                     if (state != State.BUSY) {
                         return;
@@ -288,7 +288,7 @@ final class DelayedFetch implements Runnable {
                         exchange.dismissClient();
                     }
                 },
-                onLoop);
+                onLoop));
     }
 
     /** Only now, so that a fetch asks nobody while it is parked, and profits from all who did. */
@@ -304,7 +304,7 @@ final class DelayedFetch implements Runnable {
             answer();
         } else {
             become(State.BUSY);
-            settled.thenRun(() -> loop.execute(() -> answerIfWaiting(wait)));
+            settled.thenRun(() -> loop.execute(exchange.guarded(() -> answerIfWaiting(wait))));
         }
     }
 

@@ -74,7 +74,8 @@ final class PartitionLookups {
         while (waiting.poll() instanceof Search<?> search) {
             CompletableFuture<?> filled = start(search);
             if (!filled.isDone()) {
-                filled.thenRunAsync(() -> work(done), context.executor());
+                var _ = filled.thenRunAsync(() -> work(done), context.executor())
+                        .handle((_, failure) -> failure != null && done.completeExceptionally(failure));
                 return;
             }
         }

@@ -119,7 +119,7 @@ final class LoanReader implements IntFunction<ByteBuffer> {
         memory.add(reservedBytes);
         CompletableFuture<List<CommittedBatch>> read = here.journal().read(here.topic(), here.route(), offset, bytes);
         Runnable cancelTimeout = call.loop().after(READ_TIMEOUT_MILLIS, () -> read.cancel(false));
-        var _ = read.whenComplete((batches, _) -> call.loop().executeBulk(() -> {
+        var _ = read.whenComplete((batches, _) -> call.loop().executeBulk(call.guarded(() -> {
             cancelTimeout.run();
             memory.add(-reservedBytes);
             loan.hasFailed = batches == null;
@@ -129,7 +129,7 @@ final class LoanReader implements IntFunction<ByteBuffer> {
                 return;
             }
             readOn();
-        }));
+        })));
     }
 
     private ByteBuf join(List<CommittedBatch> batches) {
@@ -165,12 +165,12 @@ final class LoanReader implements IntFunction<ByteBuffer> {
         var _ = search.thenAcceptAsync(
                         aborts -> loan.take(offset, batches, aborts),
                         call.context().background())
-                .whenComplete((_, failure) -> call.loop().execute(() -> {
+                .whenComplete((_, failure) -> call.loop().execute(call.guarded(() -> {
                     loan.hasFailed = failure != null;
                     wasHeldBack |= loan.hasFailed;
                     finish.run();
                     readOn();
-                }));
+                })));
         return false;
     }
 

@@ -24,7 +24,7 @@ record ShareAcknowledgeCall(ShareSessions sessions, PartitionLocator view, InFli
         SentAcknowledgements sent = SentAcknowledgements.of(request);
         var replies = new ShareReplies(view, session);
         boolean isFinal = request.shareSessionEpoch() == ShareRequestMetadata.FINAL_EPOCH;
-        var _ = Whereabouts.of(sent.partitions(), false, view, call.loop())
+        call.giveUpIfFails(Whereabouts.of(sent.partitions(), false, view, call.loop())
                 .thenCompose(whereabouts -> sent.submit(sessions.desk, session.worker, whereabouts))
                 .thenRunAsync(
                         () -> {
@@ -33,6 +33,6 @@ record ShareAcknowledgeCall(ShareSessions sessions, PartitionLocator view, InFli
                             }
                             call.reply(replies.toAcknowledge(sent.results()));
                         },
-                        call.loop());
+                        call.loop()));
     }
 }

@@ -75,7 +75,7 @@ public final class ShareApis {
     /** Workers take a denial as final, and this node may not have heard of a grant. Unless it is sure, they begin a new session. */
     private static void refuse(
             String group, PartitionLocator view, InFlightRequest call, Function<Short, ApiMessage> reply) {
-        var _ = view.sync()
+        call.giveUpIfFails(view.sync()
                 .thenAcceptAsync(
                         isCurrent -> {
                             Errors error = isCurrent && isDenied(group, view)
@@ -83,7 +83,7 @@ public final class ShareApis {
                                     : Errors.SHARE_SESSION_NOT_FOUND;
                             call.reply(reply.apply(error.code()));
                         },
-                        call.loop());
+                        call.loop()));
     }
 
     /** The sessions that a connection has opened end with it, unless its client has only closed it for being idle. */

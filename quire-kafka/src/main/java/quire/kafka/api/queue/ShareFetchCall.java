@@ -262,12 +262,11 @@ final class ShareFetchCall {
         }
     }
 
-    /** Carries on in the loop, where an exception is reported, and not in the future, which would swallow it. None of the futures fails. */
     private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
         if (step.isDone()) {
             next.accept(step.join());
         } else {
-            var _ = step.whenComplete((_, _) -> loop.execute(() -> next.accept(step.join())));
+            call.giveUpIfFails(step.thenAcceptAsync(next, loop));
         }
     }
 }
