@@ -63,7 +63,7 @@ public final class Controller implements Quorum.Listener {
     private long tick;
     private volatile String haltedFor = "";
     private volatile Map<Integer, List<Integer>> forks = Map.of();
-    private ClusterState state = new ClusterState();
+    private volatile ClusterState state = new ClusterState();
     private RecentSubjects recentSubjects = new RecentSubjects(0);
 
     /** The latest commits, the last of which made the present version. */
@@ -166,6 +166,11 @@ public final class Controller implements Quorum.Listener {
         }
         forks = active == null ? Map.of() : active.history().forks();
         haltedFor = active == null ? "" : active.history().haltedFor();
+    }
+
+    /** What this voter has applied. Any thread may call it. */
+    public ClusterState state() {
+        return state;
     }
 
     /** Why this controller, though it leads, waits for an operator; empty if it doesn't. Any thread may call it. */

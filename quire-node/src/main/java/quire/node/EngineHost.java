@@ -1,5 +1,7 @@
 package quire.node;
 
+import quire.peer.EraFence;
+import quire.model.metadata.ClusterState;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -103,6 +105,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
+    private final int eraAtStart;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fuse) throws IOException {
         this.config = config;
@@ -134,6 +137,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), this);
         this.controllersFile = new KnownControllersFile(config.data());
+        this.eraAtStart = bookmarkFile.read(store.clusterId()).era();
         this.versionFile = new ClusterVersionFile(config.data());
         links.hearOf(controllersFile.known());
         Settings settings = config.settings();
@@ -275,7 +279,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         if (local != null) {
             local.quorum().calledBy(node, clusterId);
             if (local.hasSeat() && clusterId() != 0 && clusterId != clusterId()) {
-                fuse.run(() -> engine.onForeignCaller(node));
+                fuse.run(() -> engine.notices().onForeignCaller(node));
             }
         }
     }
@@ -311,6 +315,34 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     public long votersClusterId() {
         Voter local = voter;
         return local == null ? 0 : local.quorum().clusterId();
+    }
+
+    @Override
+    public ClusterState latestMetadata() {
+        ClusterState own = engine.cluster();
+        return voter instanceof Voter local && local.state().bookmark().isAfter(own.bookmark()) ? local.state() : own;
+    }
+
+    /** The metadata in memory may be that of controllers which have gone back, so the saved controllers count within their era. */
+    @Override
+    public EraFence.Claim claim() {
+        ClusterState latest = latestMetadata();
+        int era = latest.lineage().era().number();
+        return era > eraAtStart
+                ? new EraFence.Claim(era, latest.controllers().idsOr(List.copyOf(config.controllers().keySet())))
+                : new EraFence.Claim(
+                        eraAtStart,
+                        controllersFile.known().stream().map(Controllers.Seat::node).toList());
+    }
+
+    @Override
+    public void keptOut(int node, List<Integer> controllers) {
+        fuse.run(() -> engine.notices().onKeptOut(node, controllers));
+    }
+
+    @Override
+    public void keptOutBy(int node) {
+        fuse.run(() -> engine.notices().onKeptOutBy(node));
     }
 
     long expectedCluster() {

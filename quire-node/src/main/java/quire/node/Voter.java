@@ -96,6 +96,11 @@ final class Voter implements Quorum.Listener {
         }
 
         @Override
+        public boolean hasJoinedAnEraAfter(long losses) {
+            return host.broker().cluster().lineage().era().term() / Quorum.TERMS_PER_LOSS > losses;
+        }
+
+        @Override
         public Optional<QuorumConfig.Voter> advertised(int id) {
             return host.lastAdvertisedBy(id).map(address -> QuorumConfig.Voter.at(id, address));
         }
@@ -131,6 +136,10 @@ final class Voter implements Quorum.Listener {
             handOverAgainNanos = System.nanoTime() + HANDOVER_PAUSE.toNanos();
             quorum.handOver();
         }
+    }
+
+    ClusterState state() {
+        return controller.join().state();
     }
 
     RatisQuorum quorum() {

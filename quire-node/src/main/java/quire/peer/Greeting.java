@@ -28,6 +28,8 @@ import quire.model.metadata.Member;
  *    .    . missedBy       count, then each cluster's id
  *    .    4 nodeCount
  *    .    1 hasBeenRegistered
+ *    .    . claim          length, era, count, then each controller's id
+ *    .    1 admitsAddressee
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
@@ -38,6 +40,7 @@ import quire.model.metadata.Member;
  * @param missedBy for a sender that names no cluster, those that miss it: see {@link ClusterDiscovery}
  * @param nodeCount in the sender's cluster, as it last knew it; 0 if it doesn't
  * @param hasBeenRegistered since it started. Otherwise what it knows of the cluster may be of any age
+ * @param admitsAddressee to the sender's era: see {@link EraFence}
  */
 record Greeting(
         long clusterId,
@@ -50,7 +53,9 @@ record Greeting(
         boolean missesAddressee,
         List<Long> missedBy,
         int nodeCount,
-        boolean hasBeenRegistered) {
+        boolean hasBeenRegistered,
+ EraFence.Claim claim,
+ boolean admitsAddressee) {
     /** Earlier versions name only their disk's cluster, and talk to anybody while that is none. */
     private static final long UNSAID = -1;
 
@@ -63,7 +68,7 @@ record Greeting(
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
-        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of(), 0, false);
+        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of(), 0, false, EraFence.Claim.NONE, false);
     }
 
     void write(ByteWriter out) {
@@ -78,6 +83,7 @@ record Greeting(
         out.structs(controllers, Controllers.Seat::write);
         out.int64(expectedCluster).bool(missesAddressee).list(missedBy, (cluster, o) -> o.int64(cluster));
         out.int32(nodeCount).bool(hasBeenRegistered);
+        out.struct(claim, EraFence.Claim::write).bool(admitsAddressee);
     }
 
     static Greeting read(ByteReader in) {
@@ -104,7 +110,9 @@ record Greeting(
                 !in.isAtEnd() && in.bool(),
                 in.isAtEnd() ? List.of() : in.list(ByteReader::int64),
                 in.isAtEnd() ? 0 : in.int32(),
-                !in.isAtEnd() && in.bool());
+                !in.isAtEnd() && in.bool(),
+ in.isAtEnd() ? EraFence.Claim.NONE : in.struct(EraFence.Claim::read),
+!in.isAtEnd() && in.bool());
     }
 
     /** 0 if it names none. */

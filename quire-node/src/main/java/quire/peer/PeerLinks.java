@@ -1,5 +1,6 @@
 package quire.peer;
 
+import quire.model.metadata.ClusterState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -82,6 +83,21 @@ public final class PeerLinks implements Network {
         default long votersClusterId() {
             return 0;
         }
+
+        default EraFence.Claim claim() {
+            return EraFence.Claim.NONE;
+        }
+
+        /** This node's copy or its voter's, whichever is later. */
+        default ClusterState latestMetadata() {
+            return new ClusterState();
+        }
+
+        /** That node is kept out of this one's era, since these controllers of its own may still be a quorum. */
+        default void keptOut(int node, List<Integer> controllers) {}
+
+        /** This node is kept out of that one's era. */
+        default void keptOutBy(int node) {}
     }
 
     private final EngineLoop loop;
@@ -100,6 +116,7 @@ public final class PeerLinks implements Network {
     private final LinkProbes echoes = new LinkProbes(this::send);
     private final PeerAddresses addresses;
     private final GreetingPoll poll;
+    private final EraFence fence;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
     private final IntSet fullLinks = new IntOpenHashSet();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
@@ -110,6 +127,10 @@ public final class PeerLinks implements Network {
     /** The connections that were greeted before this node's disk had joined a cluster. */
     private final Set<Channel> provisional = new HashSet<>();
 
+    /** What each open connection's other end claimed, for when this node's era changes. */
+    private final Map<Channel, EraFence.Claim> claims = new HashMap<>();
+
+    private int judgedInEra;
     private volatile Optional<ClusterDiscovery.Finding> finding = Optional.empty();
     private long announcedCluster;
     private boolean hasBeenRegistered;
@@ -136,6 +157,7 @@ public final class PeerLinks implements Network {
         this.addresses = new PeerAddresses(seeds);
         this.poll = new GreetingPoll(discovery::worthAsking, this::askForGreeting);
         this.receiver = receiver;
+        this.fence = new EraFence(receiver::claim, receiver::latestMetadata);
         this.buffers = new FrameBuffers(loop);
         this.shaper = new Shaper(loop, this::probe);
     }
@@ -209,6 +231,19 @@ public final class PeerLinks implements Network {
         return expected;
     }
 
+    /** Before the new era's controller has said anything on the connections. */
+    private void reviewEra() {
+        int era = receiver.latestMetadata().lineage().era().number();
+        if (era != judgedInEra) {
+            judgedInEra = era;
+            Map.copyOf(claims).forEach((channel, claim) -> {
+                if (fence.keepsOut(claim)) {
+                    channel.close();
+                }
+            });
+        }
+    }
+
     public void topologyChanged(Topology newTopology) {
         topology = newTopology;
         hasBeenRegistered |= topology.isRegistered(self);
@@ -244,6 +279,9 @@ public final class PeerLinks implements Network {
     }
 
     private void sendOnLoop(int node, Message message) {
+        if (message instanceof ControlMessage) {
+            reviewEra();
+        }
         if (!hasBeenRegistered && (message instanceof ControlMessage.Hello || announcedCluster == 0)) {
             poll.runIfDue();
         }
@@ -423,7 +461,9 @@ public final class PeerLinks implements Network {
                 topology.node(to) instanceof NodeInfo known && !known.isRunning(),
                 expectedCluster == 0 ? discovery.clustersThatMissThisNode() : List.of(),
                 receiver.nodeCount(),
-                hasBeenRegistered);
+                hasBeenRegistered,
+                receiver.claim(),
+                fence.admits(to));
         if (greeting.clusterId() == 0) {
             provisional.add(channel);
             channel.closeFuture().addListener(_ -> provisional.remove(channel));
@@ -440,6 +480,7 @@ public final class PeerLinks implements Network {
             channel.close();
             return Hearing.NOTHING;
         }
+        fence.heard(from, greeting.claim());
         if (dialled == null) {
             UnauthenticatedConnection.on(channel).recognise();
             greet(channel, from, greeting.lane(), announceCluster());
@@ -457,10 +498,13 @@ public final class PeerLinks implements Network {
         if (greeting.isForeignTo(receiver.clusterId())
                 || greeting.to() != self.node()
                 || from == self.node()
-                || (dialled != null && from != dialled.node())) {
+                || (dialled != null && from != dialled.node())
+                || isOfARivalEra(greeting, dialled != null)) {
             channel.close();
             return Hearing.NOTHING;
         }
+        claims.put(channel, greeting.claim());
+        whenClosed(channel, () -> claims.remove(channel));
         long announced = announcedCluster;
         if (dialled != null && !hasBeenRegistered) {
             discovery.answeredAt(dialled, greeting);
@@ -485,6 +529,19 @@ public final class PeerLinks implements Network {
             hearOf(greeting.controllers());
         }
         return Hearing.EVERYTHING;
+    }
+
+    private boolean isOfARivalEra(Greeting greeting, boolean wasDialled) {
+        if (fence.keepsOut(greeting.claim())) {
+            receiver.keptOut(greeting.from().node(), fence.yetToJoin(greeting.claim()));
+            return true;
+        }
+        boolean isKeptOut = fence.isKeptOutBy(greeting);
+        // A caller may merely not have heard this node's claim yet.
+        if (isKeptOut && wasDialled) {
+            receiver.keptOutBy(greeting.from().node());
+        }
+        return isKeptOut;
     }
 
     private void adopt(Channel channel, Greeting greeting, boolean wasDialled) {

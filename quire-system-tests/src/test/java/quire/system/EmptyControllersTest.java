@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All the controllers start on empty folders, as when their volumes don't mount, while another node goes on running. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -92,16 +91,17 @@ class EmptyControllersTest {
     }
 
     @Test
-    @ExpectedToFail("no node that the empty seeds reach knows of that quorum, so they take the operator's word")
-    void aTakeOverIsRefusedWhileAQuorumThatNoCallerKnowsOfIsOutOfReach() throws IOException {
+    void aQuorumThatWasOutOfReachAtATakeOverKeepsItsNodesAndTopics() throws IOException {
         String id = new ObjectMapper()
                 .readTree(cluster.node(1).get("/api/cluster").body())
                 .path("clusterId")
                 .asText();
         cluster.node(4).terminate();
-        List<NodeProcess> later = List.of(cluster.addNode(), cluster.addNode());
+        List<NodeProcess> later = List.of(cluster.addNode(), cluster.addNode(), cluster.addNode());
         later.forEach(NodeProcess::awaitReady);
         cluster.quire("controller", "set", "1,5,6").checked();
+        cluster.createTopic("orders", 1);
+        later.forEach(EmptyControllersTest::awaitTheTopic);
         later.forEach(NodeProcess::pause);
         for (NodeProcess seed : cluster.controllerNodes()) {
             seed.kill();
@@ -112,9 +112,31 @@ class EmptyControllersTest {
         cluster.startStopped();
         awaitReason("their cluster may have others by now");
 
-        assertThat(cluster.quire("controller", "accept-loss", "--cluster-id", id, "--yes")
-                        .err())
-                .contains("nor one that they could take over");
+        cluster.quire("controller", "accept-loss", "--cluster-id", id, "--yes").checked();
+
+        later.forEach(NodeProcess::resume);
+        // A node that starts has only its disk to go by.
+        later.getLast().restart();
+        for (NodeProcess node : later) {
+            Await.until(node + " stays apart", LIMIT, () -> node.log().contains("stays apart from node"));
+        }
+        assertThat(cluster.quire("status").out()).contains("keeps node 5 out");
+
+        // The runbook's way back.
+        for (int taken = 1; taken <= 4; taken++) {
+            cluster.node(taken).kill();
+            Directories.delete(cluster.node(taken).data());
+        }
+        cluster.controllerNodes().forEach(NodeProcess::start);
+        cluster.controllerNodes().forEach(EmptyControllersTest::awaitTheTopic);
+        for (NodeProcess node : later) {
+            assertThat(node.isRunning()).isTrue();
+            assertThat(node.log()).doesNotContain("an operator has accepted");
+        }
+    }
+
+    private static void awaitTheTopic(NodeProcess node) {
+        Await.until(node + " knows the topic", LIMIT, () -> node.get("/api/node/catalog").body().contains("orders"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.broker.metadata.RegistrationNotices;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,9 +90,9 @@ public final class Engine implements Broker {
         node.feed.onForeignNode(id);
     }
 
-    /** The same, of a node that has dialled this one. It may hold data that the controllers know nothing of. */
-    public void onForeignCaller(int id) {
-        node.notices.onForeignCaller(id);
+    /** For the engine's thread only. */
+    public RegistrationNotices notices() {
+        return node.notices;
     }
 
     /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */

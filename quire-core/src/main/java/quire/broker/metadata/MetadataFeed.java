@@ -311,7 +311,10 @@ public final class MetadataFeed {
             amendments = CatalogAmendments.NONE;
             history.advanced();
         }
-        host.saveControllers(cluster.controllers().voters());
+        // Controllers that have gone back must not make it forget those that may have the rest.
+        if (isRegistered() || history.describe().unknownTo(cluster).isEmpty()) {
+            host.saveControllers(cluster.controllers().voters());
+        }
         onAdvance.run();
     }
 }

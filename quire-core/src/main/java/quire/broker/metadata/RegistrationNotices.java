@@ -16,6 +16,7 @@ public final class RegistrationNotices {
     private static final Logger LOG = LoggerFactory.getLogger(RegistrationNotices.class);
 
     private static final int MOST_FOREIGNERS = 8;
+    private static final String SEE_RUNBOOK = "; see \"Lost metadata\" in the runbook";
 
     private final Member self;
     private final Consumer<String> stop;
@@ -82,11 +83,25 @@ public final class RegistrationNotices {
     }
 
     public void onForeignCaller(int node) {
+        warnOf(node, "is called by node " + node + ", whose disk belongs to another cluster. Keep that disk, and check"
+                + " that the controllers have their own");
+    }
+
+    /** @param controllers those of that node which haven't joined this node's era */
+    public void onKeptOut(int node, List<Integer> controllers) {
+        warnOf(node, "keeps node " + node + " out, since a loss of metadata was accepted without its controllers " + controllers
+                + ", which may still be at work" + SEE_RUNBOOK);
+    }
+
+    public void onKeptOutBy(int node) {
+        warnOf(node, "stays apart from node " + node + ", where a loss of metadata was accepted without this node's controllers"
+                + SEE_RUNBOOK);
+    }
+
+    private void warnOf(int node, String text) {
         if (foreigners.size() >= MOST_FOREIGNERS && !foreigners.containsKey(node)) {
             return;
         }
-        String text = "is called by node " + node + ", whose disk belongs to another cluster. Keep that disk, and check"
-                + " that the controllers have their own";
         if (foreigners
                 .computeIfAbsent(node, _ -> new Notice(30 * Ticks.PER_SECOND))
                 .post(text)) {

@@ -14,6 +14,11 @@ public interface NodeKnowledge {
 
     Optional<Voter> registered(int node);
 
+    /** Whether it has metadata from after a later loss, which it gets only once its own controllers can be no quorum. */
+    default boolean hasJoinedAnEraAfter(long losses) {
+        return true;
+    }
+
     /** Where a process with that id last said that it is, on the peer port. */
     default Optional<Voter> advertised(int node) {
         return Optional.empty();

@@ -118,7 +118,12 @@ public final class RosterFollower implements AutoCloseable {
                 ? hasCalled && theirs.mayVote() && book.config().voters().contains(node)
                 : own.clusterId() == theirs.clusterId();
         boolean matters = presumed.has(calls.self()) || theirs.roster().has(calls.self());
-        if (isOurs && matters && theirs.supersedes(own) && theirs.roster().id() != presumed.id()) {
+        // Another roster's loss doesn't show that this one's quorum is gone. The rest of the node finds that out.
+        boolean mayStillLive = !own.roster().isNone()
+                && theirs.losses() > own.losses()
+                && !theirs.roster().ids().equals(own.roster().ids())
+                && !book.node().hasJoinedAnEraAfter(own.losses());
+        if (isOurs && matters && !mayStillLive && theirs.supersedes(own) && theirs.roster().id() != presumed.id()) {
             owner.adopt(calls.copyFrom(node, theirs), own);
         }
     }
