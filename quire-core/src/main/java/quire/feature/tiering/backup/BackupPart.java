@@ -62,7 +62,10 @@ public final class BackupPart implements JournalPart {
             ofJournal.tick(log);
         }
         if (!savesCatalog(log)) {
-            ofCatalog = null;
+            if (ofCatalog != null) {
+                ofCatalog.retire();
+                ofCatalog = null;
+            }
             return;
         }
         if (ofCatalog == null) {

@@ -57,7 +57,10 @@ public final class BackupService implements NodeService {
     @Override
     public void tick() {
         if (!isOn() || !savesBeforeJournals()) {
-            beforeJournals = null;
+            if (beforeJournals != null) {
+                beforeJournals.retire();
+                beforeJournals = null;
+            }
             return;
         }
         if (beforeJournals == null) {

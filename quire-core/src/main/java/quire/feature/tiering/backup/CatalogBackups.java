@@ -25,6 +25,7 @@ final class CatalogBackups {
     private long pruneAtMillis;
     private @Nullable BackupName latest;
     private boolean mayHaveOld = true;
+    private boolean isRetired;
 
     CatalogBackups(NodeContext node, LongSupplier clock) {
         this.node = node;
@@ -39,6 +40,11 @@ final class CatalogBackups {
 
     BackupRhythm rhythm() {
         return rhythm;
+    }
+
+    /** It may still be waiting for the controller, whose answer would have it and its successor write under one name. */
+    void retire() {
+        isRetired = true;
     }
 
     void tick() {
@@ -66,7 +72,7 @@ final class CatalogBackups {
         return node.barrier()
                 .sync()
                 .thenCompose(isCurrent ->
-                        isCurrent ? step.get() : failedFuture(new CancellationException("no controller answers")));
+                        isCurrent && !isRetired ? step.get() : failedFuture(new CancellationException("no controller answers")));
     }
 
     private CompletableFuture<Void> save(long askedAtMillis) {
