@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -249,16 +248,44 @@ class RestorePlanTest {
 
     @Test
     void aTopicThatIsMadeAndDeletedBetweenTwoBackupsIsNamed() {
-        assertAShortLivedTopicIsNamed(2);
+        SimulatedCluster old = withAShortLivedTopic(2, false);
+
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, true"})
+    void noRestoreVouchesForAShortLivedTopicWhoseDeletionNoManifestLists(int version, boolean restarts) {
+        Remains remains = Remains.of(withAShortLivedTopic(version, restarts));
+
+        assertComplete(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll));
     }
 
     @Test
-    @ExpectedToFail(value = "Backups of cluster version 1 have no trace of it", withExceptions = AssertionError.class)
-    void aTopicThatIsMadeAndDeletedBetweenTwoBackupsOfTheFirstVersionIsNamed() {
-        assertAShortLivedTopicIsNamed(1);
+    void aSmallDeletionJustShortOfTheSizeLimitIsNamedThoughItsLeaderHasRestartedSince() {
+        SimulatedCluster old = start(1);
+        SimulatedPartition orders = old.createTopic("shop.orders", 1, Map.of("retention.bytes", "30000"))
+                .getFirst();
+        writeFor(2 * PERIOD_MILLIS, orders);
+        old.bucket().refuse(key -> key.startsWith("backup/"));
+        while (orders.history.retainedBytes() < 25_000) {
+            writeFor(100, orders);
+        }
+        deleteRecords(orders, 5);
+        restartAll(old);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        old.runFor(ofMillis(3 * PERIOD_MILLIS));
+
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
     }
 
-    private void assertAShortLivedTopicIsNamed(int version) {
+    /** Unlike healing, it leaves the bucket's faults alone. */
+    private static void restartAll(SimulatedCluster cluster) {
+        cluster.nodes().forEach(SimulatedNode::restart);
+        cluster.runFor(ofSeconds(10));
+    }
+
+    private SimulatedCluster withAShortLivedTopic(int version, boolean restarts) {
         SimulatedCluster old = startAtVersion(version);
         SimulatedPartition other = old.createPartition("shop.other");
         writeFor(2 * PERIOD_MILLIS, other);
@@ -269,10 +296,12 @@ class RestorePlanTest {
         writeFor(PERIOD_MILLIS, other);
         deleteTopic(brief);
         writeFor(PERIOD_MILLIS, other);
+        if (restarts) {
+            restartAll(old);
+        }
         old.bucket().refuse(key -> !key.startsWith("backup/"));
         writeFor(PERIOD_MILLIS, other);
-
-        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+        return old;
     }
 
     @Test

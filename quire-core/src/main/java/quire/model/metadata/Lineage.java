@@ -58,11 +58,11 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
 
     /** The end is exclusive. */
     public record Skip(long from, long to) {
-        void write(ByteWriter out) {
+        public void write(ByteWriter out) {
             out.int64(from).int64(to);
         }
 
-        static Skip read(ByteReader in) {
+        public static Skip read(ByteReader in) {
             return new Skip(in.int64(), in.int64());
         }
     }
@@ -117,7 +117,7 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
         return new Lineage(new Era(era.number(), era.term(), era.forkedJournals(), upTo), tenures, skipped, givenUp);
     }
 
-    List<Skip> everSkipped() {
+    public List<Skip> everSkipped() {
         return Stream.concat(givenUp.stream(), skipped.stream()).toList();
     }
 

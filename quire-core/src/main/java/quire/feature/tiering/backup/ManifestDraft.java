@@ -39,6 +39,7 @@ final class ManifestDraft {
     private final PieceListing listing;
     private final int journal;
     private final long nowMillis;
+    private final long knownFromMillis;
     private final BackupTimes times;
     private final List<SavedPiece> pieces = new ArrayList<>();
 
@@ -115,6 +116,7 @@ final class ManifestDraft {
         this.listing = snapshot.listing;
         this.journal = snapshot.journal;
         this.nowMillis = snapshot.nowMillis;
+        this.knownFromMillis = snapshot.removals.knownFromMillis();
         this.times = BackupTimes.of(settings);
         snapshot.removals.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
         listing.pieces().stream()
@@ -158,6 +160,10 @@ final class ManifestDraft {
                 || PieceIds.isCopy(piece.id())) {
             saved = listed.upToEnd(journal);
             untiered.put(key, new OffsetRange(piece.id(), end, saved.extent().endOffset()));
+        }
+        if (topic.retentionBytes() >= 0) {
+            // Its size must be known even if it was trimmed before this leader began to keep track.
+            removals.putIfAbsent(number, new Removals.Removal(number, knownFromMillis, false, 0));
         }
         long unsavedBytes = piece.bytesEver() - saved.bytesEver();
         removals.computeIfPresent(

@@ -217,9 +217,14 @@ final class RemovalSearch {
         found.merge(topicNumber, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
     }
 
+    /** Whether the manifests list every removal since then. Those of cluster version 1 don't, nor do those of a leader that has just started. */
+    boolean listsAllSince(long statedMillis) {
+        return unlistedMillis <= statedMillis;
+    }
+
     /** By topic number, once all have been compared. */
     SortedMap<Long, Cause> result(long statedMillis) {
-        if (unlistedMillis > statedMillis) {
+        if (!listsAllSince(statedMillis)) {
             topics.deleted()
                     .filter(number -> !deletedMillis.containsKey(number))
                     .forEach(number -> note(number, Cause.TOPIC_DELETED));

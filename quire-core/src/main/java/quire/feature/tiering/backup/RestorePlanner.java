@@ -88,6 +88,14 @@ final class RestorePlanner {
     private RestorePlan plan() {
         List<JournalKind> journals = journals();
         errand.forEachJournal(journals.size(), this::check, this::add);
+        if (!removals.listsAllSince(statedMillis())) {
+            // A change of controller can look just the same, so that is no reason to refuse.
+            lastBeforeAnUnknownTopic()
+                    .ifPresent(before -> completeMillis = Math.min(completeMillis, completeMillisOf(before)));
+            lastBeforeAnUnknownTopic()
+                    .ifPresent(before -> unsaved.add("a topic may have been made and deleted just after "
+                            + Instant.ofEpochMilli(before.name().wallMillis())));
+        }
         for (BackupName name : sinceStatedTime(catalogs).stream().skip(1).toList()) {
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
@@ -109,6 +117,21 @@ final class RestorePlanner {
                 completeMillis,
                 List.copyOf(unsaved),
                 removed);
+    }
+
+    /** The earliest of the catalog's backups after which a topic may have been made, by the stated time, that the next has no trace of. */
+    private Optional<Found<SavedCatalog>> lastBeforeAnUnknownTopic() {
+        Optional<Found<SavedCatalog>> found = Optional.empty();
+        SavedCatalog later = catalog;
+        for (BackupName name : sinceStatedTime(catalogs).stream().skip(1).toList()) {
+            if (readCatalog(name).orElse(null) instanceof Found<SavedCatalog> earlier) {
+                if (completeMillisOf(earlier) < completeMillis && SavedTopics.mayMissATopic(earlier.contents(), later)) {
+                    found = Optional.of(earlier);
+                }
+                later = earlier.contents();
+            }
+        }
+        return found;
     }
 
     private BackupFolder folderOf(int journal) {

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.model.metadata.Lineage;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -18,6 +19,7 @@ import quire.model.metadata.Tenant;
  * @param journals for their kinds, their epochs, and how far they are known to have committed
  * @param rows without routes
  * @param doubtMillis it has all that was committed so long before the wall time in its name
+ * @param skips the latest of the topic numbers that controllers have left out. Any other that it lacks was a topic's
  */
 public record SavedCatalog(
         List<JournalRow> journals,
@@ -26,7 +28,10 @@ public record SavedCatalog(
         long offsetFloor,
         Restoration restoration,
         CatalogImage.Rows rows,
-        @Since(2) long doubtMillis) {
+        @Since(2) long doubtMillis,
+        @Since(2) List<Lineage.Skip> skips) {
+    private static final int SKIPS_KEPT = 64;
+
     /** For the engine thread. It copies only references, and the rows are immutable. */
     static SavedCatalog of(ClusterState cluster, boolean keepsLogins, long doubtMillis) {
         Catalog catalog = cluster.catalog();
@@ -46,7 +51,10 @@ public record SavedCatalog(
                 cluster.acceptedLosses().offsetFloor(),
                 cluster.restoration(),
                 rows,
-                cluster.versions().allows(2) ? doubtMillis : 0);
+                cluster.versions().allows(2) ? doubtMillis : 0,
+                cluster.lineage().everSkipped().reversed().stream()
+                        .limit(cluster.versions().allows(2) ? SKIPS_KEPT : 0)
+                        .toList());
     }
 
     private static Tenant withoutLogins(Tenant tenant) {
@@ -64,7 +72,8 @@ public record SavedCatalog(
                 .int64(offsetFloor)
                 .struct(restoration, Restoration::write)
                 .struct(rows, CatalogImage.Rows::write)
-                .int64(doubtMillis);
+                .int64(doubtMillis)
+.structs(skips, Lineage.Skip::write);
     }
 
     public static SavedCatalog read(ByteReader in) {
@@ -75,6 +84,7 @@ public record SavedCatalog(
                 in.int64(),
                 in.struct(Restoration::read),
                 in.struct(CatalogImage.Rows::read),
-                in.int64());
+                in.int64(),
+in.structs(Lineage.Skip::read));
     }
 }

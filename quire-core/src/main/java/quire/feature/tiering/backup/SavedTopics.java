@@ -38,6 +38,20 @@ final class SavedTopics {
         }
     }
 
+    /** Whether a number was given out between two backups, of which the later doesn't say what became of it. */
+    static boolean mayMissATopic(SavedCatalog earlier, SavedCatalog later) {
+        long from = earlier.nextTopicNumber();
+        long skipped = later.skips().stream()
+                .mapToLong(skip -> Math.max(0, skip.to() - Math.max(from, skip.from())))
+                .sum();
+        long listed = later.rows().topics().stream()
+                .flatMapToLong(Topic::numbers)
+                .filter(number -> number >= from)
+                .count();
+        return from + skipped + listed < later.nextTopicNumber()
+                && earlier.restoration().sources().equals(later.restoration().sources());
+    }
+
     /** By the earliest backup that has the topic. */
     @Nullable
     Kept atFirst(long number) {
