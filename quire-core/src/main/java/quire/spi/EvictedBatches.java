@@ -1,5 +1,6 @@
 package quire.spi;
 
+import java.util.OptionalInt;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ public interface EvictedBatches {
 
     /** Whether the piece's first retained batch that ends after the offset has left the disk. */
     boolean holds(ReplicaView replica, long pieceId, long offset);
+
+    /** The leader epoch of the message before the offset, if evictions end there and that is known without the bucket. */
+    CompletableFuture<OptionalInt> knownEpochBefore(ReplicaView replica, long pieceId, long offset);
 
     /** As {@link ReplicaView#read}, for an offset that it {@link #holds}. Downloads go on if the result is cancelled. */
     CompletableFuture<List<CommittedBatch>> read(

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.BatchQuery;
-import quire.partition.Partition;
 import quire.spi.EvictedBatches;
 import quire.storage.Replica;
 
@@ -52,12 +51,10 @@ public record TieredReplica(Replica replica, EvictedBatches evicted, ReadSchedul
         if (!evicted.holds(replica, pieceId, 0)) {
             return findEpochEnd(tenant, pieceId, epoch, 0);
         }
-        if (evictedEpochBefore(pieceId, localStart).orElse(Integer.MAX_VALUE) <= epoch) {
-            return findEpochEnd(tenant, pieceId, epoch, localStart);
-        }
-        return epochAt(tenant, pieceId, localStart)
-                .thenCompose(firstLocal -> findEpochEnd(
-                        tenant, pieceId, epoch, firstLocal.orElse(Integer.MAX_VALUE) <= epoch ? localStart : 0));
+        return evicted.knownEpochBefore(replica, pieceId, localStart)
+                .thenCompose(last -> last.isPresent() ? completedFuture(last) : epochAt(tenant, pieceId, localStart))
+                .thenCompose(bound -> findEpochEnd(
+                        tenant, pieceId, epoch, bound.orElse(Integer.MAX_VALUE) <= epoch ? localStart : 0));
     }
 
     /** @param from no earlier message is of a later epoch */
@@ -79,8 +76,10 @@ public record TieredReplica(Replica replica, EvictedBatches evicted, ReadSchedul
     }
 
     private CompletableFuture<OptionalInt> epochAt(String tenant, long pieceId, long offset) {
-        OptionalInt known = evictedEpochBefore(pieceId, offset + 1);
-        return known.isPresent()
+        CompletableFuture<OptionalInt> remembered = evicted.holds(replica, pieceId, offset)
+                ? evicted.knownEpochBefore(replica, pieceId, offset + 1)
+                : completedFuture(OptionalInt.empty());
+        return remembered.thenCompose(known -> known.isPresent()
                 ? completedFuture(known)
                 : first(
                                 tenant,
@@ -88,13 +87,7 @@ public record TieredReplica(Replica replica, EvictedBatches evicted, ReadSchedul
                                 BatchQuery.after(offset),
                                 from -> replica.firstBatchAfter(pieceId, from, Long.MIN_VALUE, 0))
                         .thenApply(batch ->
-                                batch.stream().mapToInt(BatchInfo::epoch).findAny());
-    }
-
-    private OptionalInt evictedEpochBefore(long pieceId, long offset) {
-        return replica.state().partition(pieceId) instanceof Partition piece
-                ? piece.evictedEpochBefore(offset)
-                : OptionalInt.empty();
+                                batch.stream().mapToInt(BatchInfo::epoch).findAny()));
     }
 
     private CompletableFuture<Optional<BatchInfo>> first(String tenant, long pieceId, BatchQuery query, OnDisk search) {

@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.object.Extent;
@@ -126,9 +124,19 @@ class EvictionTest extends TieringStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No entry or checkpoint records the epoch of the last evicted message",
-            withExceptions = CompletionException.class)
+    void aSearchForTheTimeOfALocalMessageNeedsNoBucketEvenAfterARestart() {
+        orders.fill(20);
+        awaitEvicted();
+        long later = requireNonNull(state().partition(orders.id())).maxTimestamp() + 1;
+        bucket.inject(Fault.UNAVAILABLE, 1);
+        orders.fill(5);
+        restartAll();
+
+        assertThat(cluster.await(orders.findTimestampVia(orders.leader(), 0, later)))
+                .hasValueSatisfying(found -> assertThat(found.baseOffset()).isEqualTo(20));
+    }
+
+    @Test
     void aGroupFindsWhereItsLastEpochEndedWithoutTheBucketEvenAfterAnotherRestart() {
         aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(true);
         int firstEpoch = requireNonNull(state().partition(orders.id())).startEpoch();

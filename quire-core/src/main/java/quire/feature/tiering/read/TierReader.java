@@ -1,5 +1,9 @@
 package quire.feature.tiering.read;
 
+import quire.partition.Partition;
+import quire.feature.tiering.state.EvictedSpan;
+import quire.model.WatchedFuture;
+import java.util.OptionalInt;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -142,6 +146,21 @@ public final class TierReader implements EvictedBatches, NodeService {
                         engine);
     }
 
+    @Override
+    public CompletableFuture<OptionalInt> knownEpochBefore(ReplicaView replica, long pieceId, long offset) {
+        return WatchedFuture.supplyAsync(
+                () -> {
+                    EvictedSpan evicted = replica.state().machine(Tiers.TYPE).endOf(pieceId).evicted();
+                    if (offset > 0 && evicted.to() == offset) {
+                        return OptionalInt.of(evicted.lastEpoch());
+                    }
+                    return replica.state().partition(pieceId) instanceof Partition piece
+                            ? piece.evictedEpochBefore(offset)
+                            : OptionalInt.empty();
+                },
+                engine);
+    }
+
     /** @param from goes on from an offset, in either tier */
     private CompletableFuture<Optional<BatchInfo>> search(
             TieredPiece piece,
@@ -149,8 +168,13 @@ public final class TierReader implements EvictedBatches, NodeService {
             @Nullable Slack slack,
             LongFunction<CompletableFuture<Optional<BatchInfo>>> from) {
         long end = piece.localStart();
-        if (piece.replica().state().machine(Tiers.TYPE).tieredOffset(piece.key().pieceId()) < end) {
+        Tiers.TieredEnd tiered = piece.replica().state().machine(Tiers.TYPE).endOf(piece.key().pieceId());
+        if (tiered.offset() < end) {
             return failedFuture(piece.unlisted(end - 1));
+        }
+        if (tiered.evicted().rulesOut(query, end)
+                || (piece.key().in(piece.replica().state()) instanceof PieceView held && held.maxTimestamp() < query.timestamp())) {
+            return from.apply(end);
         }
         return unlessOvertaken(
                         piece,

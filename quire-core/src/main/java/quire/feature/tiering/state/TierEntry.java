@@ -1,5 +1,6 @@
 package quire.feature.tiering.state;
 
+import quire.model.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -145,6 +146,26 @@ public sealed interface TierEntry extends FeaturePayload {
         }
     }
 
+    /** Describes the batches that the next entry evicts. */
+    @Since(2)
+    record Evicting(List<PieceSpan> spans) implements TierEntry {
+        @Override
+        public int fieldBytes() {
+            return 4 + 44 * spans.size();
+        }
+    }
+
+    @Since(2)
+    record PieceSpan(long pieceId, EvictedSpan span) {
+        void write(ByteWriter out) {
+            out.int64(pieceId).struct(span, EvictedSpan::write);
+        }
+
+        static PieceSpan read(ByteReader in) {
+            return new PieceSpan(in.int64(), in.struct(EvictedSpan::read));
+        }
+    }
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
             .add(96, Tiered.class, (m, out) -> out.bytes(m.directory()), in -> new Tiered(in.bytes()))
             .add(97, MapChanged.class, MapChanged::write, MapChanged::read)
@@ -163,5 +184,6 @@ public sealed interface TierEntry extends FeaturePayload {
                             .bool(m.areCopies())
                             .struct(m.extents(), (each, o) -> o.bytes(each.directory())),
                     in -> new RestoredExtents(in.int32(), in.bool(), in.struct(i -> new Tiered(i.bytes()))))
-            .add(105, Restored.class, Restored::write, Restored::read);
+            .add(105, Restored.class, Restored::write, Restored::read)
+            .add(106, Evicting.class, (m, out) -> out.structs(m.spans(), PieceSpan::write), in -> new Evicting(in.structs(PieceSpan::read)));
 }

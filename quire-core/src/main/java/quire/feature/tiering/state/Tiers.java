@@ -1,5 +1,6 @@
 package quire.feature.tiering.state;
 
+import quire.model.codec.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -42,15 +43,15 @@ public final class Tiers implements JournalStateMachine {
      *
      * @param liveBytes the size of those that are still retained
      */
-    public record TieredEnd(long offset, long bytesBefore, long liveBytes) {
-        private static final TieredEnd NONE = new TieredEnd(0, 0, 0);
+    public record TieredEnd(long offset, long bytesBefore, long liveBytes, @Since(2) EvictedSpan evicted) {
+        private static final TieredEnd NONE = new TieredEnd(0, 0, 0, EvictedSpan.NONE);
 
         void write(ByteWriter out) {
-            out.int64(offset).int64(bytesBefore).int64(liveBytes);
+            out.int64(offset).int64(bytesBefore).int64(liveBytes).struct(evicted, EvictedSpan::write);
         }
 
         static TieredEnd read(ByteReader in) {
-            return new TieredEnd(in.int64(), in.int64(), in.int64());
+            return new TieredEnd(in.int64(), in.int64(), in.int64(), in.struct(EvictedSpan::read));
         }
     }
 
@@ -151,6 +152,13 @@ public final class Tiers implements JournalStateMachine {
             case TierEntry.MapRebuilt rebuilt -> replaceMap(rebuilt, entry.position());
             case TierEntry.RestoredExtents some -> restore(some);
             case TierEntry.Restored rest -> restore(rest);
+            case TierEntry.Evicting(var spans) -> spans.forEach(each -> noteEvicted(each.pieceId(), each.span()));
+        }
+    }
+
+    private void noteEvicted(long pieceId, EvictedSpan span) {
+        if (pieces.get(pieceId) instanceof TieredEnd end && span.to() <= end.offset()) {
+            pieces.put(pieceId, new TieredEnd(end.offset(), end.bytesBefore(), end.liveBytes(), end.evicted().followedBy(span)));
         }
     }
 
@@ -258,7 +266,7 @@ public final class Tiers implements JournalStateMachine {
     private void setEnd(PieceView piece, long offset, long bytesBefore) {
         long live = Math.max(0, bytesBefore - piece.bytesBeforeStart());
         liveBytes += live - endOf(piece.id()).liveBytes();
-        pieces.put(piece.id(), new TieredEnd(offset, bytesBefore, live));
+        pieces.put(piece.id(), new TieredEnd(offset, bytesBefore, live, endOf(piece.id()).evicted()));
     }
 
     @Override

@@ -20,7 +20,6 @@ import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
 import quire.model.WatchedFuture;
-import quire.model.entry.Payload;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
 
@@ -149,17 +148,16 @@ final class EvictionRound {
         return lost;
     }
 
-    /** Each piece's, up to the first object that failed. For the engine thread. */
-    List<Payload.Eviction> evictions() {
-        List<Payload.Eviction> evictions = new ArrayList<>();
+    /** What may go of each piece, by its id: all up to the first object that failed. For the engine thread. */
+    Map<Long, Span> checked() {
+        Map<Long, Span> spans = new LinkedHashMap<>();
         due.forEach((piece, chain) -> chain.stream()
                 .takeWhile(extent -> !lost.contains(extent.place().object())
                         && !refused.contains(extent.place().object()))
                 .map(Extent::span)
-                .reduce((_, last) -> last)
-                .filter(last -> last.endOffset() > localStart(piece))
-                .ifPresent(last ->
-                        evictions.add(new Payload.Eviction(piece.pieceId(), last.endOffset(), last.bytesAfter()))));
-        return evictions;
+                .reduce(Span::through)
+                .filter(all -> all.endOffset() > localStart(piece))
+                .ifPresent(all -> spans.put(piece.pieceId(), all)));
+        return spans;
     }
 }

@@ -1,5 +1,10 @@
 package quire.feature.tiering.write;
 
+import quire.feature.tiering.state.TierEntry;
+import quire.feature.tiering.state.EvictedSpan;
+import quire.feature.tiering.object.Span;
+import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -105,7 +110,7 @@ final class Evictor {
         List<Payload.Eviction> early = term.journal.replica().earlyEvictions();
         if (!early.isEmpty() && job.isReady()) {
             // Only after an accepted loss: the entries that evicted these are gone, but so are the batches.
-            job.start(() -> commit(early));
+            job.start(() -> commit(early, Payload.Evictions::new));
         }
         long now = term.journal.nowMillis();
         long keptMillis = keptMillis(now);
@@ -158,10 +163,10 @@ final class Evictor {
                             round.lost().forEach(damage::onCheckFailed);
                             countRefusals(round.refused());
                             awaitsMending = !damage.unreadable().containsAll(damage.toUploadAgain());
-                            List<Payload.Eviction> evictions = round.evictions();
-                            isCutShort = (round.isCutShort() && !evictions.isEmpty())
+                            Map<Long, Span> checked = round.checked();
+                            isCutShort = (round.isCutShort() && !checked.isEmpty())
                                     || refusals.values().stream().anyMatch(count -> count < REFUSALS_OF_A_LOST_OBJECT);
-                            return commit(evictions);
+                            return commit(checked);
                         },
                         term.engine);
     }
@@ -175,10 +180,23 @@ final class Evictor {
         }
     }
 
-    private CompletableFuture<Void> commit(List<Payload.Eviction> evictions) {
-        return WatchedFuture.allOf(evictions.stream()
+    private CompletableFuture<Void> commit(Map<Long, Span> checked) {
+        List<TierEntry.PieceSpan> described = new ArrayList<>();
+        List<Payload.Eviction> evictions = new ArrayList<>();
+        checked.forEach((id, span) -> {
+            evictions.add(new Payload.Eviction(id, span.endOffset(), span.bytesAfter()));
+            if (term.service.node.cluster().versions().allows(2)) {
+                described.add(new TierEntry.PieceSpan(
+                        id, new EvictedSpan(span.baseOffset(), span.endOffset(), span.lastEpoch(), span.maxTimestamp())));
+            }
+        });
+        return WatchedFuture.allOf(commit(described, TierEntry.Evicting::new), commit(evictions, Payload.Evictions::new));
+    }
+
+    private <T> CompletableFuture<Void> commit(List<T> rows, Function<List<T>, Payload> entry) {
+        return WatchedFuture.allOf(rows.stream()
                 .gather(Gatherers.windowFixed(PIECES_PER_ENTRY))
-                .map(some -> term.commit(new Payload.Evictions(some)))
+                .map(some -> term.commit(entry.apply(some)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 }
