@@ -34,7 +34,8 @@ public final class LossPreview {
         lines.add(shortfall(log.reach()));
         if (!log.damage().equals(Damage.NONE)) {
             lines.add(
-                    "That log is damaged. Each damaged piece of a partition gives up its messages to just past the damage.");
+                    "That log is damaged. The damaged messages are given up. So are those before them in the same piece,"
+ + " if the damage may have struck the end of a transaction, or groups' offsets.");
         }
         for (Replica other : details.replicas()) {
             if (other.node() != kept.node()) {

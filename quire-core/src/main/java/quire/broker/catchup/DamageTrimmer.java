@@ -1,5 +1,8 @@
 package quire.broker.catchup;
 
+import quire.model.entry.CommittedBatch;
+import quire.model.entry.BatchInfo;
+import quire.feature.transactions.partition.LostMarkers;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,8 +30,8 @@ import quire.partition.Partition;
 
 /**
  * Gets a leader past damage in the only copy of its journal, once an operator has accepted loss. Until then nobody can
- * copy it, so nothing commits. A piece's offsets have no gaps, so the damaged piece is trimmed to just after the damage,
- * once what lies before it has been set aside. The partition's earlier pieces stay.
+ * copy it, so nothing commits. A piece's offsets have no gaps, so {@link Placeholders} take the damaged batches' place. Where what
+ * lies before them would mislead without them, the piece is instead trimmed to just after the damage, once that has been set aside.
  *
  * <p>An operator can also give up the damage in archives that no replica can mend, though the journal has all its copies. A
  * tenant can get past damaged messages by deleting them, but it can't trim an archive.
@@ -67,9 +70,73 @@ public final class DamageTrimmer {
     public void onDamaged(OffsetRange damaged) {
         boolean isChosen = journal.row().isChosenAfterLoss(journal.self().node());
         known.putIfAbsent(damaged, isChosen ? journal.row().lossEpoch() : -1);
-        if (!isCalledFor(damaged)
-                || evictIfTiered(damaged)
-                || !salvage.isSetAside(journal.id(), worthKeeping(damaged))) {
+        if (!isCalledFor(damaged) || evictIfTiered(damaged)) {
+            return;
+        }
+        if (journal.replica().state().partition(damaged.partitionId()) instanceof Partition held
+                && holdsMessages(held.id())
+                && damaged.from() > held.startOffset()) {
+            replace(damaged, held);
+        } else {
+            trimPast(damaged);
+        }
+    }
+
+    /** In an archive or a groups' shard, a lost row may supersede those before it. Nobody keeps a place in those. */
+    private boolean holdsMessages(long pieceId) {
+        return !PieceIds.isArchive(pieceId)
+                && catalog.topic(Topic.numberOf(pieceId)) instanceof Topic topic
+                && !topic.name().equals(Topic.GROUPS);
+    }
+
+    private void replace(OffsetRange damaged, Partition held) {
+        if (!salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from()))) {
+            return;
+        }
+        long nowMillis = journal.replica().state().timeMillis();
+        var afterLast = new BatchInfo(held.nextOffset(), 0, 0, -1, nowMillis, held.bytesEver(), held.lastEpoch());
+        maintenance.offer(this, () -> {
+            try {
+                Placeholders placeholders = Placeholders.of(journal.replica(), damaged, afterLast);
+                List<CommittedBatch> needed = placeholders.batches().stream()
+                        .filter(this::replacesWhatCannotBeRead)
+                        .toList();
+                if (!needed.isEmpty()) {
+                    engine.execute(() -> store(needed, placeholders.mayReplaceAMarker(), damaged));
+                }
+            } catch (IOException moreDamage) {
+                // The store reports that too.
+            }
+        });
+    }
+
+    /** An earlier report of the same damage may have been dealt with since, or its read errors have passed. Blocks. */
+    private boolean replacesWhatCannotBeRead(CommittedBatch placeholder) {
+        long from = placeholder.bytes().baseOffset();
+        try {
+            var _ = journal.replica().read(new OffsetRange(placeholder.partitionId(), from, from + 1), 0);
+            return false;
+        } catch (IOException stillDamaged) {
+            return true;
+        }
+    }
+
+    private void store(List<CommittedBatch> placeholders, boolean mayReplaceAMarker, OffsetRange damaged) {
+        long id = damaged.partitionId();
+        if (!isCalledFor(damaged)) {
+            return;
+        }
+        if (mayReplaceAMarker && !LostMarkers.areHarmlessFrom(journal.replica().state(), id, damaged.from())) {
+            trimPast(damaged);
+        } else if (placeholders.stream().allMatch(journal.replica().state()::hasApplied)) {
+            logLoss(id, placeholders.getFirst().bytes().baseOffset(), placeholders.getLast().endOffset());
+            journal.replica().storeCopies(placeholders);
+        }
+    }
+
+    private void trimPast(OffsetRange damaged) {
+        long start = CopySource.comingStarts(journal.replica()).getOrDefault(damaged.partitionId(), 0L);
+        if (!salvage.isSetAside(journal.id(), worthKeeping(damaged, start))) {
             return;
         }
         TrimPoint point = TrimPoint.at(journal.replica(), damaged.partitionId(), damaged.to());
@@ -83,14 +150,16 @@ public final class DamageTrimmer {
         });
     }
 
-    /** Nothing need be given up if the bucket has the damaged batches. */
+    /** Nothing need be given up of the damaged batches that the bucket has. Any others are reported again. */
     private boolean evictIfTiered(OffsetRange damaged) {
         Tiers.TieredEnd end = journal.replica().state().machine(Tiers.TYPE).endOf(damaged.partitionId());
-        if (end.offset() < damaged.to() || !(currentLog.get() instanceof LeaderLog log)) {
+        if (end.offset() <= damaged.from() || !(currentLog.get() instanceof LeaderLog log)) {
             return false;
         }
-        log.appendEvenIfClosed(new Payload.Evictions(
-                List.of(new Payload.Eviction(damaged.partitionId(), end.offset(), end.bytesBefore()))));
+        if (CopySource.comingStarts(journal.replica()).getOrDefault(damaged.partitionId(), 0L) < end.offset()) {
+            log.appendEvenIfClosed(new Payload.Evictions(
+                    List.of(new Payload.Eviction(damaged.partitionId(), end.offset(), end.bytesBefore()))));
+        }
         return true;
     }
 
@@ -120,9 +189,8 @@ public final class DamageTrimmer {
     }
 
     /** The operator has given up the damage that was known. What shows only now may be read errors that pass. */
-    private OffsetRange worthKeeping(OffsetRange damaged) {
+    private OffsetRange worthKeeping(OffsetRange damaged, long from) {
         long id = damaged.partitionId();
-        long from = CopySource.comingStarts(journal.replica()).getOrDefault(id, 0L);
         long to = known.getOrDefault(damaged, Integer.MAX_VALUE) < journal.row().lossEpoch()
                 ? damaged.from()
                 : damaged.to();
@@ -140,20 +208,8 @@ public final class DamageTrimmer {
     private void append(Payload.Trim trim, OffsetRange damaged) {
         if (isCalledFor(damaged) && currentLog.get() instanceof LeaderLog log) {
             long id = trim.partitionId();
-            Topic topic = catalog.topic(Topic.numberOf(id));
-            LOG.warn(
-                    "Giving up offsets {} to {} of {}{}-{}: journal {} has no intact copy of the last of them",
-                    journal.replica().state().startOffset(id),
-                    trim.startOffset() - 1,
-                    PieceIds.isArchive(id) ? "the archive of forgotten producers of " : "",
-                    topic == null ? "a deleted topic" : topic.name(),
-                    topic == null ? "?" : topic.indexOf(PieceIds.ownerOf(id)),
-                    journal.id());
-            // Nobody keeps a place in an archive or a groups' shard, and those have no earlier pieces to keep.
-            if (!PieceIds.isArchive(id)
-                    && topic != null
-                    && !topic.name().equals(Topic.GROUPS)
-                    && journal.replica().state().partition(id) instanceof Partition held) {
+            logLoss(id, journal.replica().state().startOffset(id), trim.startOffset());
+            if (holdsMessages(id) && journal.replica().state().partition(id) instanceof Partition held) {
                 SealedPiece survivor = held.asSealedPiece(journal.id())
                         .cutAt(
                                 trim.startOffset(),
@@ -166,5 +222,17 @@ public final class DamageTrimmer {
             log.appendEvenIfClosed(new Payload.Trims(List.of(trim)));
             log.appendEvenIfClosed(new Payload.TrimSealed(List.of(trim)));
         }
+    }
+
+    private void logLoss(long id, long from, long to) {
+        Topic topic = catalog.topic(Topic.numberOf(id));
+        LOG.warn(
+                "Giving up offsets {} to {} of {}{}-{}: journal {} has no intact copy of the last of them",
+                from,
+                to - 1,
+                PieceIds.isArchive(id) ? "the archive of forgotten producers of " : "",
+                topic == null ? "a deleted topic" : topic.name(),
+                topic == null ? "?" : topic.indexOf(PieceIds.ownerOf(id)),
+                journal.id());
     }
 }

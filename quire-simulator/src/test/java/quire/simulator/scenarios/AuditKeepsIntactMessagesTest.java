@@ -144,7 +144,7 @@ class AuditKeepsIntactMessagesTest extends LossStory {
 
     @ParameterizedTest
     @EnumSource
-    void damageInTheOnlyCopyOfALaterPieceKeepsEarlierPiecesAndSetsAsideWhatLiesBeforeIt(DamagedPiece piece) {
+    void damageInTheOnlyCopyOfALaterPieceKeepsEarlierPiecesAndWhatLiesBeforeIt(DamagedPiece piece) {
         write("intact at home");
         orders.moveTo(b);
         List<String> written = orders.fill(100);
@@ -166,12 +166,9 @@ class AuditKeepsIntactMessagesTest extends LossStory {
         settle();
         cluster.runFor(ofSeconds(30));
 
-        assertThat(orders.consumeAll()).startsWith("intact at home");
-        long resumesAt = orders.gaps().getFirst().to();
-        assertThat(resumesAt).isBetween(3L, 31L);
-        assertThat(orders.consumeAll()).hasSize(102 - (int) resumesAt);
-        assertThat(written.subList(0, (int) resumesAt - 2))
-                .allSatisfy(text -> assertThat(givenUpFilesHolding(text)).isNotEmpty());
+        List<String> read = orders.consumeAll();
+        assertThat(read).startsWith("intact at home");
+        DiskTroubleTest.assertJustOneIsGivenUp(written, read.subList(1, read.size()));
     }
 
     /** The other replicas are empty and nothing lists the piece, so only the audit can have set it aside. */

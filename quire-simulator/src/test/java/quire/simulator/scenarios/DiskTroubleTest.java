@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.ArrayList;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -189,7 +191,7 @@ class DiskTroubleTest extends OneJournalStory {
     }
 
     @Test
-    void damageInTheOnlyCopyStopsTheJournalUntilAnOperatorGivesUpWhatLiesBeforeIt() {
+    void damageInTheOnlyCopyStopsTheJournalUntilAnOperatorGivesItUp() {
         var written = orders.fill(100);
         int epoch = orders.row().epoch();
         b.wipeDisk();
@@ -204,15 +206,50 @@ class DiskTroubleTest extends OneJournalStory {
         orders.awaitInSync(a, b, c);
 
         long jumped = orders.produce("paid").awaitAcknowledged();
-        long start = orders.gaps().getFirst().to();
-        assertThat(orders.gaps()).containsExactly(new Gap(0, start), new Gap(100, jumped));
-        assertThat(start).isBetween(1L, 30L);
-        assertThat(a.filesHolding(written.get((int) start - 2))).anyMatch(name -> name.startsWith("given-up-"));
+        assertThat(orders.gaps()).containsExactly(new Gap(100, jumped));
         assertThat(requireNonNull(orders.ledBy(a)).startEpoch(orders.route().pieceId()))
                 .isEqualTo(epoch);
         assertThat(cluster.await(orders.epochEndVia(a, epoch))).isEqualTo(new EpochEnd(epoch, 100));
-        assertThat(cluster.await(orders.readVia(a, 0, 1 << 20)))
-                .startsWith(written.subList((int) start, 100).toArray(String[]::new));
+        for (SimulatedNode replica : List.of(a, b)) {
+            assertJustOneIsGivenUp(written, orders.consumeAllFrom(replica).subList(0, 100));
+            List.of(b, c).forEach(other -> other.setDuty(NodeInfo.Duty.NORMAL));
+        }
+    }
+
+    static void remove(SimulatedNode node, String file) {
+        node.damageDisk(disk -> {
+            assertThatCode(() -> disk.delete(file)).doesNotThrowAnyException();
+            return "removed " + file;
+        });
+    }
+
+    /** The simulator reads a placeholder as an empty text. */
+    static void assertJustOneIsGivenUp(List<String> written, List<String> read) {
+        assertThat(read).containsOnlyOnce("");
+        List<String> expected = new ArrayList<>(written);
+        expected.set(read.indexOf(""), "");
+        assertThat(read).isEqualTo(expected);
+    }
+
+    @Test
+    void aFileThatTheOnlyCopyHasLostTakesNoOtherFilesMessagesWithIt() {
+        var written = orders.fill(100);
+        cluster.runFor(ofSeconds(10));
+        String file = a.filesHolding(written.get(50)).getFirst();
+        List<String> intact = written.stream()
+                .filter(text -> !a.filesHolding(text).contains(file))
+                .toList();
+        List.of(b, c).forEach(SimulatedNode::wipeDisk);
+        a.kill();
+        remove(a, file);
+        cluster.heal();
+        cluster.runFor(ofSeconds(20));
+
+        cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
+        cluster.healAndSettle();
+
+        assertThat(intact).contains(written.getFirst(), written.getLast());
+        assertThat(orders.consumeAll()).filteredOn(text -> !text.isEmpty()).isEqualTo(intact);
     }
 
     @Test

@@ -268,7 +268,7 @@ class LostPiecesTest extends LossStory {
     }
 
     @Test
-    void damageInTheOnlyCopyOfAnOldPieceGivesUpNoMoreThanLiesBeforeItInThatPiece() {
+    void damageInTheOnlyCopyOfAnOldPieceGivesUpNothingElse() {
         write("0");
         orders.moveTo(b);
         List<String> written = orders.fill(100);
@@ -283,13 +283,9 @@ class LostPiecesTest extends LossStory {
         cluster.administer(new AdminCommand.AcceptLoss(b));
         settle();
 
-        Gap gap = orders.gaps().getFirst();
-        assertThat(gap.from()).isEqualTo(1);
-        assertThat(gap.to()).isBetween(2L, 31L);
-        assertThat(orders.consumeAll().getFirst()).isEqualTo("0");
-        assertThat(orders.consumeAllByOffset().tailMap(1L).values())
-                .startsWith(written.subList((int) gap.to() - 1, 100).toArray(String[]::new))
-                .endsWith("last");
+        List<String> read = orders.consumeAll();
+        assertThat(read).hasSize(102).startsWith("0").endsWith("last");
+        DiskTroubleTest.assertJustOneIsGivenUp(written, read.subList(1, 101));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.simulator.TransactionalProducer;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -43,7 +44,7 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
     }
 
     @Test
-    void laterHolesInTheOnlyCopyDoNotSetItsStartAsideAgain() {
+    void severalDamagedBatchesInTheOnlyCopyTakeNothingBetweenThem() {
         List<String> written = orders.fill(100);
         cluster.runFor(ofSeconds(10));
         List.of(b, c).forEach(SimulatedNode::wipeDisk);
@@ -61,7 +62,30 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
         cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
         cluster.healAndSettle();
 
-        assertThat(orders.consumeAll()).hasSizeBetween(30, 60);
+        assertThat(orders.consumeAll()).filteredOn(written::contains).hasSize(97);
+        assertThat(givenUpFiles(a, written.getFirst())).isEmpty();
+    }
+
+    @Test
+    void holesThatMayHaveHeldAnAbortTakeWhatLiesBeforeThemAndSetItAsideOnce() {
+        var till = new TransactionalProducer(cluster, "acme.till", TransactionalProducer.Protocol.OLDER, ofMinutes(15));
+        assertThat(cluster.await(till.init())).isTrue();
+        assertThat(cluster.await(till.write(orders, "cancelled"))).isTrue();
+        List<String> written = orders.fill(100);
+        assertThat(cluster.await(till.end(false))).isTrue();
+        cluster.runFor(ofSeconds(10));
+        List.of(b, c).forEach(SimulatedNode::wipeDisk);
+        a.kill();
+        for (int message : List.of(30, 50)) {
+            DiskTroubleTest.remove(a, a.filesHolding(written.get(message)).getFirst());
+        }
+        cluster.heal();
+        cluster.runFor(ofSeconds(20));
+
+        cluster.topology().journals().forEach(row -> cluster.administer(new AdminCommand.AcceptLoss(row.id())));
+        cluster.healAndSettle();
+
+        assertThat(orders.consumeAll()).hasSizeBetween(30, 60).doesNotContain("cancelled");
         assertThat(givenUpFiles(a, written.getFirst())).hasSize(1);
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.state.Tiers;
 import quire.model.metadata.AdminCommand;
@@ -76,9 +75,6 @@ class TieringAfterALossTest extends TieringStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A piece has no gaps, so all of it before the damage is given up",
-            withExceptions = AssertionError.class)
     void damageThatWasNeverUploadedTakesNoEarlierMessagesThatTheBucketHas() {
         List<String> texts = orders.fill(100);
         awaitUploaded();
@@ -93,7 +89,10 @@ class TieringAfterALossTest extends TieringStory {
 
         goOnFromC();
 
-        assertThat(orders.consumeAll()).startsWith(texts.toArray(String[]::new));
+        List<String> kept = orders.consumeAll();
+        assertThat(kept).startsWith(texts.toArray(String[]::new)).doesNotContain("a damaged order");
+        awaitEvicted();
+        assertThat(orders.consumeAll()).isEqualTo(kept);
     }
 
     @Test
