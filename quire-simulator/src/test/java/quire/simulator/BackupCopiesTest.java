@@ -102,6 +102,31 @@ class BackupCopiesTest {
     }
 
     @Test
+    void aTableWhoseTieredMessagesHaveJustBeenCleanedStaysInTheBackupsAndHoldsUpNoNeighbours() {
+        SimulatedPartition table = cluster.createPartition("bank.table");
+        table.moveTo(orders.journal());
+        fill(table, 600);
+        fill(table, 600);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                table.topic().number(),
+                Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"),
+                List.of()));
+        cluster.runUntil(() -> table.history.cleaning.cleanedEnd() >= 1200, ofMillis(60 * PERIOD_MILLIS));
+
+        for (int step = 1; step <= 60; step++) {
+            orders.produce("order " + step).awaitAcknowledged();
+            cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
+            if (step % 20 == 0) {
+                Remains.Restored restored = restore();
+                assertThat(read(restored, orders)).hasSizeGreaterThan(step - 12);
+                assertThat(Set.copyOf(read(restored, table))).hasSize(600);
+            }
+        }
+    }
+
+    @Test
     void aCopyThatTheBucketLosesIsMadeAgainEvenInAnIdleCluster() {
         SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
         fill(table, 6);

@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import quire.model.entry.Payload;
+import quire.model.PieceIds;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -43,6 +45,9 @@ public final class BackupPart implements JournalPart {
     @Override
     public void onApplied(Entry entry) {
         removals.onApplied(entry);
+        if (ofJournal != null && entry.payload() instanceof Payload.SwapInCopies swap) {
+            ofJournal.onCleaned(PieceIds.partitionOf(swap.pieceId()), entry.position());
+        }
     }
 
     @Override
@@ -150,6 +155,10 @@ public final class BackupPart implements JournalPart {
                 .orElseGet(() -> backups.findLosses()
                         .thenCompose(_ -> ofCatalog == null ? completedFuture(null) : ofCatalog.findLoss())
                         .thenApply(_ -> end));
+    }
+
+    boolean holdsPasses() {
+        return ofJournal != null && ofJournal.holdsPasses();
     }
 
     long oldestKeptPosition() {

@@ -42,6 +42,8 @@ public final class BackupService implements NodeService {
                     .keepRetiredFrom(journal -> node.part(journal, BackupPart.class) instanceof BackupPart part
                             ? part.oldestKeptPosition()
                             : 0);
+            node.service(UploadService.class)
+                    .holdPassesWhile(journal -> node.part(journal, BackupPart.class) instanceof BackupPart part && part.holdsPasses());
         }
     }
 

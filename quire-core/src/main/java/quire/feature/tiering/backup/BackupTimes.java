@@ -29,6 +29,11 @@ record BackupTimes(long everyMillis, long keptMillis) {
         return keptMillis / 2;
     }
 
+    /** Three hours for which passes wait for a table's first copy. Deleted topics still leave the bucket within a day. */
+    long passesHeldMillis() {
+        return keptMillis / 4;
+    }
+
     /** An hour between deletions of old backups. */
     long pruneMillis() {
         return Math.max(keptMillis / 12, 2 * (everyMillis + retryMillis()));

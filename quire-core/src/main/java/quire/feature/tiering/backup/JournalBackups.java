@@ -59,7 +59,7 @@ final class JournalBackups {
 
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
 
-    private long previousPosition;
+    private BackupName previousName = new BackupName(0, 0, 0, 0, 0);
 
     private long savedPosition = -1;
     private long savedVersion;
@@ -116,6 +116,16 @@ final class JournalBackups {
         return lateCopies.holdsCleaningOf(partitionId)
                 && bucket.mayWrite()
                 && bucket.trouble().isEmpty();
+    }
+
+    void onCleaned(long partitionId, long position) {
+        if (previous.mappedPartitions().contains(partitionId)) {
+            lateCopies.onMappedCleaned(position, journal.nowMillis());
+        }
+    }
+
+    boolean holdsPasses() {
+        return lateCopies.needsMapSinceAfter(journal.nowMillis() - times.passesHeldMillis());
     }
 
     void tick(ControlLog log) {
@@ -206,12 +216,12 @@ final class JournalBackups {
 
     private void remember(BackupName name, Manifest.Legacy legacy) {
         previous = legacy;
-        previousPosition = name.position();
+        previousName = name;
     }
 
     /** A rebuilt map lacks what is still local, until that has been uploaded again. */
     private long stillCompleteMillis() {
-        return journal.replica().state().machine(Tiers.TYPE).rebuiltPosition() < previousPosition
+        return journal.replica().state().machine(Tiers.TYPE).rebuiltPosition() < previousName.position()
                 ? previous.completeMillis()
                 : 0;
     }
@@ -261,6 +271,7 @@ final class JournalBackups {
         previous = previous.without(lostCopies);
         lostCopies.clear();
         Manifest.Legacy before = previous;
+        BackupName nameBefore = previousName;
         long earliestMillis = bucket.earliestWallMillis();
         boolean mayTellMore = node.cluster().versions().allows(2);
         var snapshot = ManifestDraft.Snapshot.of(
@@ -276,22 +287,25 @@ final class JournalBackups {
                 : Math.min(ledAtMillis, Math.max(stillCompleteMillis, readings.at(lackedSinceMillis)));
         return WatchedFuture.supplyAsync(
                         () -> new ManifestDraft(snapshot, bucket.settings(), completeMillis, before), bucket.worker())
-                .thenComposeAsync(draft -> write(name, version, draft), bucket.worker());
+                .thenComposeAsync(draft -> write(name, version, draft, nameBefore), bucket.worker());
     }
 
     /** For the bucket's worker. */
-    private CompletableFuture<Void> write(BackupName name, long version, ManifestDraft draft) {
+    private CompletableFuture<Void> write(BackupName name, long version, ManifestDraft draft, BackupName nameBefore) {
         List<ManifestDraft.Uncopied> missing = draft.missing();
         var copier = new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), missing);
         long endNanos = node.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(times.copyingMillis());
         return copier.run(() -> node.elapsedNanos() - endNanos < 0)
                 .thenComposeAsync(
-                        _ -> {
-                            Manifest manifest = draft.completedBy(copier.made, sequence.get(), copier.late());
-                            return folder.write(name, manifest::write)
-                                    .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy()));
-                        },
+                        _ -> draft.completedBy(
+                                copier.made,
+                                sequence.get(),
+                                copier.late(),
+                                () -> folder.read(nameBefore, Manifest::read),
+                                new SavedObjects(bucket, bucket.bucket(), node.cluster().restoration().sources())),
                         bucket.worker())
+                .thenCompose(manifest -> folder.write(name, manifest::write)
+                        .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
                 .whenCompleteAsync(
                         (written, _) -> {
                             if (lateCopies.update(missing, copier.late()) || copier.hasMore()) {
@@ -299,6 +313,7 @@ final class JournalBackups {
                             }
                             if (written != null) {
                                 onSaved(written.name(), written.contents(), version);
+                                lateCopies.onSaved(name, !previous.mappedAmong(copier.late()).isEmpty());
                             }
                             previous = previous.withCopies(draft.copiesWith(copier.made));
                             tidyAtMillis = written != null && lateCopies.isEmpty()

@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import java.util.OptionalLong;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,27 @@ final class LateCopies {
     private record Late(long generation, long missingBytes, boolean isGaining) {}
 
     private Map<Long, Late> byPartition = Map.of();
+
+    /** Since when the next backup may need extents that a cleaning has left dead. */
+    private OptionalLong mapNeededSinceMillis = OptionalLong.empty();
+
+    private long cleanedAtPosition = -1;
+
+    /** A cleaning has replaced messages that the latest backup has from the map. */
+    void onMappedCleaned(long position, long nowMillis) {
+        cleanedAtPosition = position;
+        mapNeededSinceMillis = OptionalLong.of(mapNeededSinceMillis.orElse(nowMillis));
+    }
+
+    void onSaved(BackupName name, boolean hasALateOneFromTheMap) {
+        mapNeededSinceMillis = hasALateOneFromTheMap || name.position() <= cleanedAtPosition
+                ? OptionalLong.of(mapNeededSinceMillis.orElse(name.steadyMillis()))
+                : OptionalLong.empty();
+    }
+
+    boolean needsMapSinceAfter(long millis) {
+        return mapNeededSinceMillis.orElse(Long.MIN_VALUE) > millis;
+    }
 
     /** Returns whether any is newly late. */
     boolean update(List<Uncopied> missing, Set<Long> late) {

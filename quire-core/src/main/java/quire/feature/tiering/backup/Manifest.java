@@ -83,20 +83,20 @@ record Manifest(
      * What a leader needs of its journal's latest backup.
      *
      * @param whole by id, the pieces that were saved to their ends, or that list cleaned copies
-     * @param tieredPartitions the ids of the partitions that have messages in other pieces than those
+     * @param mappedPartitions the ids of the partitions that have any message in the map
      * @param saved the copies as that backup lists them
      * @param copies those that the next may use, with any that have been made since
      */
     record Legacy(
             long completeMillis,
             Map<Long, SavedPiece> whole,
-            LongSet tieredPartitions,
+            LongSet mappedPartitions,
             List<CopyObject> saved,
             List<CopyObject> copies) {
         static final Legacy NONE = new Legacy(0, Map.of(), LongSet.of(), List.of(), List.of());
 
         Legacy withCopies(List<CopyObject> usable) {
-            return new Legacy(completeMillis, whole, tieredPartitions, saved, usable);
+            return new Legacy(completeMillis, whole, mappedPartitions, saved, usable);
         }
 
         Legacy without(Set<ObjectName> lost) {
@@ -104,9 +104,13 @@ record Manifest(
             return new Legacy(
                     completeMillis,
                     whole,
-                    tieredPartitions,
+                    mappedPartitions,
                     saved.stream().filter(isLeft).toList(),
                     copies.stream().filter(isLeft).toList());
+        }
+
+        Set<Long> mappedAmong(Set<Long> partitionIds) {
+            return partitionIds.stream().filter(id -> mappedPartitions.contains(id.longValue())).collect(Collectors.toSet());
         }
 
         Set<ObjectName> namesInUse() {
@@ -132,16 +136,21 @@ record Manifest(
         Map<PieceKey, Long> copiedEnds = copies.stream()
                 .flatMap(object -> object.extents().stream())
                 .collect(Collectors.toMap(Extent::piece, extent -> extent.span().endOffset(), Math::max));
+        Map<PieceKey, Long> copiedStarts = copies.stream()
+                .flatMap(object -> object.extents().stream())
+                .collect(Collectors.toMap(Extent::piece, extent -> extent.span().baseOffset(), Math::min));
         Map<Long, SavedPiece> whole = pieces.stream()
                 .filter(saved -> PieceIds.isCopy(saved.id())
                         || saved.piece().lastCopy() != null
                         || copiedEnds.getOrDefault(new PieceKey(saved.id(), saved.bornMillis()), -1L)
                                 == saved.extent().endOffset())
                 .collect(Collectors.toMap(SavedPiece::id, saved -> saved, (first, _) -> first));
-        LongSet tiered = LongOpenHashSet.toSet(pieces.stream()
-                .filter(saved -> !saved.extent().isEmpty() && !whole.containsKey(saved.id()))
+        LongSet mapped = LongOpenHashSet.toSet(pieces.stream()
+                .filter(saved -> !saved.extent().isEmpty()
+                        && copiedStarts.getOrDefault(new PieceKey(saved.id(), saved.bornMillis()), Long.MAX_VALUE)
+                                > saved.extent().startOffset())
                 .mapToLong(saved -> PieceIds.partitionOf(saved.id())));
-        return new Legacy(completeMillis, whole, tiered, copies, copies);
+        return new Legacy(completeMillis, whole, mapped, copies, copies);
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {

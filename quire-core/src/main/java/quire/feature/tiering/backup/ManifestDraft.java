@@ -1,5 +1,8 @@
 package quire.feature.tiering.backup;
 
+import quire.model.WatchedFuture;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -246,9 +249,20 @@ final class ManifestDraft {
         return Stream.concat(kept.stream(), added.stream()).toList();
     }
 
-    /** @param late the ids of the partitions that the added copies don't complete */
-    Manifest completedBy(List<CopyObject> added, long nextSequence, Set<Long> late) {
+    /**
+     * @param late the ids of the partitions that the added copies don't complete
+     * @param readPrevious gets the previous backup's whole manifest
+     */
+    CompletableFuture<Manifest> completedBy(
+            List<CopyObject> added, long nextSequence, Set<Long> late, Supplier<CompletableFuture<Manifest>> readPrevious, SavedObjects objects) {
         Manifest whole = manifest.withCopies(copiesWith(added), nextSequence);
-        return late.isEmpty() ? whole : new PartialManifest(journal, listing, previous, late).applyTo(whole);
+        if (late.isEmpty()) {
+            return WatchedFuture.completedFuture(whole);
+        }
+        Set<Long> fromMap = previous.mappedAmong(late);
+        CompletableFuture<PartialManifest.Mapped> mapped = fromMap.isEmpty()
+                ? WatchedFuture.completedFuture(PartialManifest.Mapped.NONE)
+                : readPrevious.get().thenCompose(earlier -> PartialManifest.Mapped.find(earlier, whole, fromMap, objects));
+        return mapped.thenApply(found -> new PartialManifest(journal, listing, previous, late, found).applyTo(whole));
     }
 }

@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,22 +29,55 @@ import quire.model.metadata.Topic;
  *
  * @param late the ids of those partitions
  */
-record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previous, Set<Long> late) {
-    Manifest applyTo(Manifest draft) {
-        Map<PieceKey, SavedPiece> carried = Manifest.byKey(
-                previous.whole().values().stream().filter(this::isLate).toList());
-        List<CopyObject> theirCopies = excerpts(previous.saved(), carried::containsKey);
-        Map<PieceKey, List<Extent>> theirExtents = theirCopies.stream()
-                .flatMap(copy -> copy.extents().stream())
-                .sorted(Extent.ORDER)
-                .collect(Collectors.groupingBy(Extent::piece));
-        carried.forEach((key, saved) ->
-                require(isCovered(saved, listing.find(key), theirExtents.getOrDefault(key, List.of())), saved));
+record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previous, Set<Long> late, Mapped mapped) {
+    /**
+     * The late partitions that the previous backup had from the map. A cleaning may have freed those messages, but the map lists them until the next pass.
+     *
+     * @param pieces as that backup has them
+     * @param extents theirs in today's map
+     */
+    record Mapped(Map<PieceKey, SavedPiece> pieces, List<Extent> extents) {
+        static final Mapped NONE = new Mapped(Map.of(), List.of());
 
+        static CompletableFuture<Mapped> find(Manifest previous, Manifest draft, Set<Long> partitions, SavedObjects objects) {
+            var found = new Mapped(
+                    Manifest.byKey(previous.pieces().stream()
+                            .filter(saved -> partitions.contains(PieceIds.partitionOf(saved.id())))
+                            .toList()),
+                    new ArrayList<>());
+            return objects.forEachExtent(draft.withCopies(List.of(), 0), extent -> {
+                        if (found.pieces.containsKey(extent.piece())) {
+                            found.extents.add(extent);
+                        }
+                    })
+                    .thenApply(_ -> found);
+        }
+    }
+
+    Manifest applyTo(Manifest draft) {
         Map<Long, SavedPiece> pieces = new LinkedHashMap<>();
         draft.pieces().stream()
                 .flatMap(saved -> isLate(saved) ? withoutCopies(saved).stream() : Stream.of(saved))
                 .forEachOrdered(saved -> pieces.put(saved.id(), saved));
+
+        Map<PieceKey, SavedPiece> carried = Manifest.byKey(
+                previous.whole().values().stream().filter(this::isLate).toList());
+        mapped.pieces.forEach((key, saved) -> {
+            if (!pieces.containsKey(saved.id())) {
+                carried.put(key, saved);
+            }
+        });
+        Map<PieceKey, List<Extent>> theirExtents = Stream.concat(
+                        mapped.extents.stream(), previous.saved().stream().flatMap(copy -> copy.extents().stream()))
+                .filter(extent -> carried.containsKey(extent.piece()))
+                .sorted(Extent.ORDER)
+                .collect(Collectors.groupingBy(Extent::piece));
+        carried.forEach((key, saved) -> {
+            Listed now = mapped.pieces.containsKey(key) ? null : listing.find(key);
+            require(isCovered(saved, now, theirExtents.getOrDefault(key, List.of())), saved);
+        });
+        List<CopyObject> theirCopies = excerpts(previous.saved(), carried::containsKey);
+
         carried.values().forEach(saved -> pieces.put(saved.id(), saved));
 
         // A piece's extents must never overlap, so a carried one has only those that it had.
@@ -84,13 +119,16 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
         boolean isRewritten = saved.piece().lastCopy() != null
                 || PieceIds.isCopy(saved.id())
                 || Objects.requireNonNull(now.topic()).name().equals(Topic.GROUPS);
-        require(!isRewritten || !previous.tieredPartitions().contains(PieceIds.partitionOf(saved.id())), saved);
         return isRewritten || previous.of(now.key()) != null
                 ? Optional.empty()
                 : Optional.of(now.upToTieredEnd(journal));
     }
 
-    /** Whether today's map and those extents have each of its offsets just once. */
+    /**
+     * Whether those extents have each of its offsets just once.
+     *
+     * @param now tells how far today's map has them too, unless its extents are among those
+     */
     private static boolean isCovered(SavedPiece saved, @Nullable Listed now, List<Extent> copied) {
         long start = saved.extent().startOffset();
         long tiered = now == null ? 0 : now.tiered().offset();
@@ -110,7 +148,7 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
         return reached == saved.extent().endOffset();
     }
 
-    /** It fails if the previous backup had the piece's messages from the map, which has since let them go. The next try copies on. */
+    /** It fails if the previous backup had the piece's messages from the map, which a pass has since rid of them. The next try copies on. */
     private static void require(boolean canStayAsItWas, SavedPiece saved) {
         if (!canStayAsItWas) {
             throw new CancellationException("piece " + saved.id() + " is still being copied");

@@ -94,6 +94,9 @@ final class MapUpkeep {
     }
 
     private boolean isPassDue(long now) {
+        if (term.service.arePassesHeld(term.journal.id()) && damage.toUploadAgain().isEmpty()) {
+            return false;
+        }
         if (isPassCutShort || !damage.toUploadAgain().isEmpty()) {
             return true;
         }

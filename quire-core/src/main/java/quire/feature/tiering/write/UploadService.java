@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,7 @@ public final class UploadService implements NodeService {
     private final AtomicLong sequence = new AtomicLong();
 
     private IntToLongFunction keptFrom = _ -> Long.MAX_VALUE;
+    private IntPredicate arePassesHeld = _ -> false;
     private @Nullable Throwable unexpectedFailure;
 
     UploadService(NodeContext node) {
@@ -60,6 +62,15 @@ public final class UploadService implements NodeService {
     /** @param position gives for each journal the position from which the objects that it retires must stay, for its backups */
     public void keepRetiredFrom(IntToLongFunction position) {
         keptFrom = position;
+    }
+
+    /** @param isHeld tells whether a journal's next backup may need the dead extents in its map */
+    public void holdPassesWhile(IntPredicate isHeld) {
+        arePassesHeld = isHeld;
+    }
+
+    boolean arePassesHeld(int journal) {
+        return arePassesHeld.test(journal);
     }
 
     long keptFrom(int journal) {
