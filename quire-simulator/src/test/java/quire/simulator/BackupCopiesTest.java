@@ -108,12 +108,12 @@ class BackupCopiesTest {
         fill(table, 600);
         fill(table, 600);
         cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
-        cluster.delayBucket(ofMillis(70), ofMillis(80));
         cluster.administer(new AdminCommand.ConfigureTopic(
                 table.topic().number(),
                 Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"),
                 List.of()));
         cluster.runUntil(() -> table.history.cleaning.cleanedEnd() >= 1200, ofMillis(60 * PERIOD_MILLIS));
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
 
         for (int step = 1; step <= 60; step++) {
             orders.produce("order " + step).awaitAcknowledged();

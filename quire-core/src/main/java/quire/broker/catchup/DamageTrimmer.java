@@ -51,6 +51,9 @@ public final class DamageTrimmer {
 
     private final Set<OffsetRange> givenUpRows = new LinkedHashSet<>();
 
+    /** The store then reports the damage again, which must not start another look at it. */
+    private boolean isExamining;
+
     public DamageTrimmer(
             LocalJournal journal,
             Supplier<@Nullable LeaderLog> currentLog,
@@ -90,12 +93,13 @@ public final class DamageTrimmer {
     }
 
     private void replace(OffsetRange damaged, Partition held) {
-        if (!salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from()))) {
+        if (isExamining || !salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from()))) {
             return;
         }
+        isExamining = true;
         long nowMillis = journal.replica().state().timeMillis();
         var afterLast = new BatchInfo(held.nextOffset(), 0, 0, -1, nowMillis, held.bytesEver(), held.lastEpoch());
-        maintenance.offer(this, () -> {
+        maintenance.offer(damaged, () -> {
             try {
                 Placeholders placeholders = Placeholders.of(journal.replica(), damaged, afterLast);
                 List<CommittedBatch> needed = placeholders.batches().stream()
@@ -106,6 +110,8 @@ public final class DamageTrimmer {
                 }
             } catch (IOException moreDamage) {
                 // The store reports that too.
+            } finally {
+                engine.execute(() -> isExamining = false);
             }
         });
     }

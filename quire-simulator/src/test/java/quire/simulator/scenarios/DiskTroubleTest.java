@@ -249,7 +249,7 @@ class DiskTroubleTest extends OneJournalStory {
         cluster.healAndSettle();
 
         assertThat(intact).contains(written.getFirst(), written.getLast());
-        assertThat(orders.consumeAll()).filteredOn(text -> !text.isEmpty()).isEqualTo(intact);
+        assertThat(cluster.await(orders.readVia(orders.leader(), 0, 1 << 20))).filteredOn(text -> !text.isEmpty()).isEqualTo(intact);
     }
 
     @Test
