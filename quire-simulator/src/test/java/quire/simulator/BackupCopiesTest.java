@@ -95,8 +95,11 @@ class BackupCopiesTest {
             orders.produce("order " + step).awaitAcknowledged();
             cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
         }
-        Remains.Restored restored = restore();
+        Remains remains = Remains.of(cluster);
+        Remains.Restored restored = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
 
+        // The stated time stays within milliseconds of the change of policy, on either side of it.
+        assertThat(restored.missing()).allMatch(line -> line.startsWith("bank.table: its settings were changed"));
         assertThat(read(restored, orders)).hasSizeGreaterThan(24 - 10);
         assertThat(read(restored, table)).hasSizeGreaterThanOrEqualTo(2000);
     }
