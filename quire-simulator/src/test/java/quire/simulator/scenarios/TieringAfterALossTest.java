@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,12 +29,18 @@ class TieringAfterALossTest extends TieringStory {
         cluster.healAndSettle();
     }
 
-    @Test
-    void nothingIsDeletedUntilAnOperatorResumesIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsDeletedUntilAnOperatorResumesIt(boolean isAWholeEpochLost) {
         orders.produce("kept").awaitAcknowledged();
         cluster.runFor(ofSeconds(3));
         c.kill();
         orders.awaitInSync(a, b);
+        if (isAWholeEpochLost) {
+            int epoch = orders.row().epoch();
+            a.restart();
+            cluster.runUntil(() -> orders.row().epoch() > epoch && orders.isServed(), ofSeconds(30));
+        }
         orders.produce("lost with the disks").awaitAcknowledged();
         awaitUploaded();
         goOnFromC();

@@ -109,11 +109,16 @@ final class MapPass {
                         unlisted.stream().limit(RewritePlan.MAX_OBJECTS).toList(), this::noteIfLost));
     }
 
-    /** An object of an epoch that this journal's history lacks may hold messages that were lost with it, so that is never swept. */
+    /**
+     * An object of an epoch that this journal's history lacks may hold messages that were lost with it. It is swept only once that loss has been
+     * accepted, and then waits like any other for deletion to be resumed.
+     */
     private boolean canNeverCount(ObjectName object) {
         boolean isClosed =
                 object.epoch() < term.epoch || (object.epoch() == term.epoch && object.sequence() < openSequence);
+        int lossEpoch = Math.max(term.journal.row().lossEpoch(), term.service.node.cluster().lineage().era().number());
         return object.clusterId() != term.clusterId()
+                || object.epoch() < Math.min(lossEpoch, term.epoch)
                 || (isClosed && term.state.epochId(object.epoch()) == object.epochId());
     }
 
