@@ -1,5 +1,6 @@
 package quire.controller;
 
+import quire.protocol.MessageCodec;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,8 @@ import quire.protocol.ControlMessage.Pull;
 public final class Controller implements Quorum.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final int HISTORY_BYTES = 4 << 20;
+    /** It leaves room in the message for the rest of the metadata. */
+    private static final int CATALOG_BYTES_AT_ONCE = MessageCodec.MAX_BYTES / 8 * 7;
 
     private final ControllerConfig config;
     private final Quorum quorum;
@@ -102,7 +105,7 @@ public final class Controller implements Quorum.Listener {
     public void receive(Member from, ToController message) {
         if (message instanceof Pull(MetadataPosition after)) {
             if (state.includes(after)) {
-                sendBacklog(from.node(), after.version());
+                sendBacklog(from, after.version());
             }
             return;
         }
@@ -194,14 +197,20 @@ public final class Controller implements Quorum.Listener {
         if (awaitingCatalog.add(node)) {
             byte[] outline = state.outline();
             CatalogImage image = images.image();
-            sendOnceEncoded(node, () -> new Outset(outline, image.beyond(digests)));
+            sendOnceEncoded(node, () -> new Outset(outline, image.beyond(digests).upTo(CATALOG_BYTES_AT_ONCE)));
         }
     }
 
-    private void sendSnapshot(int node) {
-        if (awaitingCatalog.add(node)) {
+    private void sendSnapshot(Member to) {
+        if (awaitingCatalog.add(to.node())) {
             Supplier<byte[]> snapshot = prepareSnapshot();
-            sendOnceEncoded(node, () -> new Backlog(snapshot.get(), List.of()));
+            sendOnceEncoded(to.node(), () -> {
+                byte[] whole = snapshot.get();
+                // Only a node that has no metadata takes the catalog in parts.
+                return whole.length <= CATALOG_BYTES_AT_ONCE
+                        ? new Backlog(whole, List.of())
+                        : new ControlMessage.Rejection(to, true, "this node has missed too many changes of a very large catalog; start it again with the same disk");
+            });
         }
     }
 
@@ -215,13 +224,13 @@ public final class Controller implements Quorum.Listener {
         });
     }
 
-    private void sendBacklog(int node, long version) {
+    private void sendBacklog(Member to, long version) {
         long missing = state.version() - version;
         if (missing > history.size()) {
-            sendSnapshot(node);
+            sendSnapshot(to);
         } else if (missing > 0) {
             network.send(
-                    node,
+                    to.node(),
                     new Backlog(
                             new byte[0],
                             history.stream().skip(history.size() - missing).toList()));

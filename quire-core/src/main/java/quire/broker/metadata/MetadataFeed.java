@@ -54,6 +54,9 @@ public final class MetadataFeed {
      */
     private CatalogImage saved;
 
+    /** That, with the parts of a large catalog that have come so far. */
+    private CatalogImage gathered;
+
     private CatalogAmendments amendments;
 
     private boolean hasBeenRegistered;
@@ -89,6 +92,7 @@ public final class MetadataFeed {
         this.history = new LocalHistory(config.self(), cluster, store, giveUpReplica, host);
         this.otherCopies = new OtherCopies(config.self().node(), cluster, messenger);
         this.saved = CatalogImage.decode(host.savedCatalog());
+        this.gathered = saved;
         this.amendments = CatalogAmendments.decode(host.savedAmendments(), store.clusterId());
     }
 
@@ -190,7 +194,7 @@ public final class MetadataFeed {
             offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
             messenger.send(
-                    voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.bookmark()));
+                    voter, cluster.version() == 0 ? new FirstPull(gathered.digests()) : new Pull(cluster.bookmark()));
         }
         return true;
     }
@@ -259,14 +263,18 @@ public final class MetadataFeed {
         }
         isLoading = true;
         telemetry.metadataBytes += outset.outline().length + outset.rows().bytes();
-        CatalogImage own = saved;
+        CatalogImage own = gathered;
+        boolean isAsSaved = outset.rows().isEmpty() && own.equals(saved);
         host.maintenance().execute(() -> {
             Optional<Catalog> current = own.rowsWith(outset.rows()).map(Catalog::of);
+            CatalogImage soFar = current.isPresent() ? own : own.with(outset.rows());
             host.engine().execute(() -> {
                 isLoading = false;
                 pullAgainTick = 0;
+                gathered = soFar;
                 if (current.isPresent() && cluster.startFrom(outset.outline(), current.get(), topics)) {
-                    cache.onFilled(own, outset.rows().isEmpty(), amendments);
+                    gathered = CatalogImage.EMPTY;
+                    cache.onFilled(own, isAsSaved, amendments);
                     advanced();
                 }
             });

@@ -144,6 +144,17 @@ public final class CatalogImage {
                     + fingerprint.length;
         }
 
+        /** As many of the shelves as fit, and at least one. The receiver asks again for the rest. */
+        public Difference upTo(int maxBytes) {
+            List<byte[]> some = new ArrayList<>();
+            long bytes = 0;
+            for (byte[] shelf : shelves) {
+                some.add(bytes == 0 || bytes + shelf.length <= maxBytes ? shelf : SAME);
+                bytes += shelf.length;
+            }
+            return new Difference(some, fingerprint);
+        }
+
         public boolean isEmpty() {
             return shelves.stream().allMatch(shelf -> shelf.length == 0);
         }
@@ -268,8 +279,7 @@ public final class CatalogImage {
         return rows;
     }
 
-    /** The other image's rows; empty if the difference wasn't taken against this image. */
-    public Optional<Rows> rowsWith(Difference difference) {
+    public CatalogImage with(Difference difference) {
         List<Shelf> merged = new ArrayList<>(shelves);
         for (int i = 0; i < Math.min(SHELVES, difference.shelves().size()); i++) {
             byte[] shelf = difference.shelves().get(i);
@@ -277,11 +287,17 @@ public final class CatalogImage {
                 merged.set(i, new Shelf(shelf));
             }
         }
-        if (!Arrays.equals(new CatalogImage(merged).fingerprint(), difference.fingerprint())) {
+        return new CatalogImage(merged);
+    }
+
+    /** The other image's rows; empty if the difference wasn't taken against this image, or is only a part. */
+    public Optional<Rows> rowsWith(Difference difference) {
+        CatalogImage merged = with(difference);
+        if (!Arrays.equals(merged.fingerprint(), difference.fingerprint())) {
             return Optional.empty();
         }
         Rows rows = Rows.toFill();
-        for (Shelf shelf : merged) {
+        for (Shelf shelf : merged.shelves) {
             Rows shelved = new ByteReader(shelf.bytes()).struct(Rows::read);
             rows.topics().addAll(shelved.topics());
             rows.tenants().addAll(shelved.tenants());

@@ -73,6 +73,21 @@ class CatalogImageTest {
         assertThat(told).containsExactlyInAnyOrderElementsOf(copy.catalog().topics());
     }
 
+    @Test
+    void aCatalogThatIsTooLargeForOneMessageComesInPartsThoughItChangesMeanwhile() {
+        int limit = CatalogImage.of(catalog).beyond(List.of()).bytes() / 4;
+        CatalogImage gathered = CatalogImage.EMPTY;
+
+        for (int part = 0; part < 8; part++) {
+            commit(someChange());
+            var some = CatalogImage.of(catalog).beyond(gathered.digests()).upTo(limit);
+            assertThat(some.shelves().stream().mapToInt(shelf -> shelf.length).sum()).isLessThanOrEqualTo(limit);
+            gathered = gathered.with(some);
+        }
+
+        assertThat(gathered.encode()).isEqualTo(CatalogImage.of(catalog).encode());
+    }
+
     private static List<Object> countsOf(Catalog copy) {
         return List.of(
                 copy.partitionCount(),

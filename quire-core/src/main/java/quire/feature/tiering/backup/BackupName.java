@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import quire.feature.tiering.object.Place;
 
 /**
  * Names one backup in its {@link BackupFolder}. Names sort with the newest first, and no wall clock has a say in that order.
@@ -17,6 +16,9 @@ import quire.feature.tiering.object.Place;
  */
 public record BackupName(long epoch, long position, long steadyMillis, long wallMillis, int sizeBytes) {
     static final Comparator<BackupName> NEWEST_FIRST = Comparator.comparing(BackupName::text);
+
+    /** Twice a catalog with the most topics, and the longest names. */
+    private static final int MAX_BYTES = 1 << 30;
 
     private static final Pattern TEXT = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})");
 
@@ -32,7 +34,7 @@ public record BackupName(long epoch, long position, long steadyMillis, long wall
     static Optional<BackupName> parse(String text, long sizeBytes) {
         Matcher parts = TEXT.matcher(text);
         IntToLongFunction field = group -> ~Long.parseUnsignedLong(parts.group(group), 16);
-        return parts.matches() && sizeBytes <= Place.MAX_OBJECT_BYTES
+        return parts.matches() && sizeBytes <= MAX_BYTES
                 ? Optional.of(new BackupName(
                         field.applyAsLong(1), field.applyAsLong(2), field.applyAsLong(3), field.applyAsLong(4), (int)
                                 sizeBytes))
