@@ -14,7 +14,10 @@
 **Fix.** Copying goes smallest first and has a time limit. `PartialManifest` carries each unfinished partition over, with just the extents that it had, and keeps the previous stated time. `LateCopies` keeps new cleanings of it
 from beginning while the copying gains, and never while the bucket fails.
 
-**What remains.** If the previous backup had the partition's messages from the map, as after a restore or a change of policy, and they have been cleaned since, it can't be carried over. The journal's manifest then waits for
-that one copy. A simulated change of policy didn't show this, so it is known only from the code. While a table is late, the cluster's stated time is the table's, though other topics reach further.
+That failed if the previous backup had the partition's messages from the map, as after a restore or a change of policy, and they had been cleaned since. But the map lists dead extents until a pass retires their objects.
+So such a partition is now read from the previous manifest, and checked against today's map. Passes wait meanwhile, for up to three hours, which still erases a deleted topic within a day.
+The first test of this passed without the fix: its bucket was slow from the start, so the table was never cleaned.
 
-**Test.** `BackupCopiesTest.aTableThatIsCleanedFasterThanItIsCopiedHoldsUpNoNeighboursBackupAndIsSavedToo`.
+**What remains.** If that first copy takes over three hours, the journal's manifest waits for the rest of it. While a table is late, the cluster's stated time is the table's, though other topics reach further.
+
+**Tests.** `BackupCopiesTest.aTableThatIsCleanedFasterThanItIsCopied…` and `aTableWhoseTieredMessagesHaveJustBeenCleaned…`.

@@ -19,8 +19,14 @@ retained message. That hides DeleteRecords in any topic old enough to expire, so
 
 An independent test of this fix found that any `retention.bytes` excused deletions from a compacted topic, or from 0.2.0's backups. The limit now excuses only a partition that is at it.
 
-**What it can't see.** A topic that is made and deleted between two backups, if those are 0.2.0's or the journal's leader has restarted since. In the same cases the unsaved bytes are estimated, so a small
-DeleteRecords in a busy topic near its size limit passes for expiry.
+That record is only in memory, so 0.2.0's manifests and those of a restarted leader lack it. Two things then passed unseen:
+
+- **A topic that was made and deleted between two backups.** Its number is missing from the next backup of the catalog, so the restore now states the time of the one before. Naming it was rejected: in 0.2.0's backups a change
+  of controller leaves out numbers too, and would stop restores for nothing. New backups list the numbers that were skipped.
+- **A small DeleteRecords near a size limit.** Manifests now give the unsaved bytes of every topic that has such a limit.
+
+**What it can't see.** Backups of cluster version 1 don't say how much a topic held beyond its uploads. A DeleteRecords of what the size limit would have taken within about two uploads leaves the same bytes there as
+that limit does. Refusing both would stop every restore with a busy topic at its limit.
 
 **Test.** `RestorePlanTest`, whose seeded case mixes deletions, cleanings, moves, restarts and wrong clocks. In 250 seeds nothing was missing unnamed. Without the search, 8 of its 40 seeds fail. One showed that `--as-of` among wrong clocks can fall on both
 sides of a compacted partition's move, which the plan names too.

@@ -1,17 +1,26 @@
-# Accepting damage in the only copy gives up earlier messages in the bucket
-<!-- index: Storage | open: a piece can have no gap -->
+# Accepting damage in the only copy gives up intact messages
+<!-- index: Storage | placeholders take the damaged batches' place -->
 
-**Found by** a reading of the limits that the docs admitted. **It isn't fixed.** Two of a journal's disks are lost, the third has a damaged batch that was never uploaded, and an operator accepts the loss.
-That piece is then trimmed to just past the damage, with all that the bucket holds of it.
+**Found by** a reading of the limits that the docs admitted. Two of a journal's disks are lost, the third has a damaged batch that was never uploaded, and an operator accepts the loss.
+That piece was then trimmed to just past the damage. Its earlier local messages were set aside, and those in the bucket just given up.
 
 **Cause.** A piece's offsets have no gaps, and neither may its extents in the map. Gaps lie only between pieces.
 
-| option | why not yet |
+| option | verdict |
 |---|---|
 | End the piece at the damage, and go on in another | The map and the store know batches by their piece's id, so one side needs a new id. That takes a new kind of entry, applied while no follower can copy the log |
-| Keep the earlier side, and drop the later | Nothing can lower a piece's end but a restore |
-| Write an empty batch over the damaged offsets | Its size must match the bytes that every later batch counts before it, and a returning replica's true copy would then disagree |
+| Allow gaps within a piece | Every reader, copier and uploader would have to learn of them |
+| **Write a batch without messages over the damaged offsets** | Chosen |
 
-None was built. The objects stay until `quire tier resume-deletion`, and backups from before the loss still restore those messages into another cluster.
+**A wrong guess.** That was first ruled out, because its size would have to match the bytes that later batches count. Only its end has to: an object simply begins another extent there.
+A returning replica's true copy does no harm either, since that replica starts afresh after the loss.
 
-**Test.** `TieringAfterALossTest.damageThatWasNeverUploadedTakesNoEarlierMessagesThatTheBucketHas` is expected to fail.
+**Fix.** The leader mends each damaged batch with a marker of no producer (`Placeholders`), which clients skip. Offsets that the index has lost too get one between them. No format changes.
+The part of the damage that the bucket has is evicted instead.
+
+**What remains.** The piece is still trimmed if the damage may have held a marker, and an aborted or open transaction reaches into or past it. A client that misses an abort's marker drops the same producer's later commits, which is worse.
+That takes a lost file, or a damaged batch of exactly a marker's size. Groups' shards and producers' archives are trimmed too, since a lost row may supersede earlier ones.
+In a compacted topic, a key whose last value was damaged shows its value before that, as after any loss.
+
+**Tests.** `TieringAfterALossTest.damageThatWasNeverUploaded…`, `DiskTroubleTest.damageInTheOnlyCopy…` and `aFileThatTheOnlyCopyHasLost…`.
+`ReadErrorsDuringALossTest.holesThatMayHaveHeldAnAbort…` has what remains.

@@ -28,5 +28,4 @@ Seeds that are wiped in order to begin a new cluster rejoin the old one if one o
 
 **What no node can tell.** Empty seeds that nobody calls, because all have new addresses or the rest of the cluster is out of reach, found a new cluster. The old one's disks stay as they are.
 Nor can a quorum be known of while it is out of reach, if its nodes all joined after every caller was cut off, or if the operator gives an id that wasn't offered.
-Its nodes would then still yield to the take-over, and set their messages aside. `EmptyControllersTest.aTakeOverIsRefused…` is expected to fail.
-What is left to try is that such a quorum refuses an era which was accepted without any of its disks.
+Its nodes then [stay apart from the take-over](a-live-quorum-yields-to-a-loss.md).

@@ -11,6 +11,6 @@ would still have had to encode all of it at once.
 
 **Cost.** Such a journal forgets producers sooner, which [costs them a search or a retry](../../../docs/internals/producers.md). With the default pool it takes a heap of over 80 GiB to reach the limit.
 
-**Not covered.** The catalog also goes to a new node in one message. By arithmetic that takes 900,000 topics with the longest names, six times what Quire is built for.
+The catalog [had the same limit](../controller/a-catalog-too-large-to-send.md).
 
 **Test.** `ProducerExpiryTest`.
