@@ -197,7 +197,8 @@ public final class Controller implements Quorum.Listener {
         if (awaitingCatalog.add(node)) {
             byte[] outline = state.outline();
             CatalogImage image = images.image();
-            sendOnceEncoded(node, () -> new Outset(outline, image.beyond(digests).upTo(CATALOG_BYTES_AT_ONCE)));
+            sendOnceEncoded(
+                    node, () -> new Outset(outline, image.beyond(digests).upTo(CATALOG_BYTES_AT_ONCE)));
         }
     }
 
@@ -209,7 +210,10 @@ public final class Controller implements Quorum.Listener {
                 // Only a node that has no metadata takes the catalog in parts.
                 return whole.length <= CATALOG_BYTES_AT_ONCE
                         ? new Backlog(whole, List.of())
-                        : new ControlMessage.Rejection(to, true, "this node has missed too many changes of a very large catalog; start it again with the same disk");
+                        : new ControlMessage.Rejection(
+                                to,
+                                true,
+                                "this node has missed too many changes of a very large catalog; start it again with the same disk");
             });
         }
     }

@@ -1,7 +1,5 @@
 package quire.node;
 
-import quire.peer.EraFence;
-import quire.model.metadata.ClusterState;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -33,6 +31,7 @@ import quire.model.ToController;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.model.metadata.Build;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
 import quire.model.metadata.MetadataPosition;
@@ -47,6 +46,7 @@ import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
 import quire.pacing.Cadence;
 import quire.pacing.EngineLoop;
+import quire.peer.EraFence;
 import quire.peer.PeerLinks;
 import quire.protocol.ControlMessage;
 import quire.security.Tls;
@@ -329,10 +329,15 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         ClusterState latest = latestMetadata();
         int era = latest.lineage().era().number();
         return era > eraAtStart
-                ? new EraFence.Claim(era, latest.controllers().idsOr(List.copyOf(config.controllers().keySet())))
+                ? new EraFence.Claim(
+                        era,
+                        latest.controllers()
+                                .idsOr(List.copyOf(config.controllers().keySet())))
                 : new EraFence.Claim(
                         eraAtStart,
-                        controllersFile.known().stream().map(Controllers.Seat::node).toList());
+                        controllersFile.known().stream()
+                                .map(Controllers.Seat::node)
+                                .toList());
     }
 
     @Override

@@ -54,8 +54,8 @@ record Greeting(
         List<Long> missedBy,
         int nodeCount,
         boolean hasBeenRegistered,
- EraFence.Claim claim,
- boolean admitsAddressee) {
+        EraFence.Claim claim,
+        boolean admitsAddressee) {
     /** Earlier versions name only their disk's cluster, and talk to anybody while that is none. */
     private static final long UNSAID = -1;
 
@@ -68,7 +68,20 @@ record Greeting(
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
-        this(clusterId, from, address, to, lane, List.of(), UNSAID, false, List.of(), 0, false, EraFence.Claim.NONE, false);
+        this(
+                clusterId,
+                from,
+                address,
+                to,
+                lane,
+                List.of(),
+                UNSAID,
+                false,
+                List.of(),
+                0,
+                false,
+                EraFence.Claim.NONE,
+                false);
     }
 
     void write(ByteWriter out) {
@@ -111,8 +124,8 @@ record Greeting(
                 in.isAtEnd() ? List.of() : in.list(ByteReader::int64),
                 in.isAtEnd() ? 0 : in.int32(),
                 !in.isAtEnd() && in.bool(),
- in.isAtEnd() ? EraFence.Claim.NONE : in.struct(EraFence.Claim::read),
-!in.isAtEnd() && in.bool());
+                in.isAtEnd() ? EraFence.Claim.NONE : in.struct(EraFence.Claim::read),
+                !in.isAtEnd() && in.bool());
     }
 
     /** 0 if it names none. */

@@ -1,6 +1,5 @@
 package quire.peer;
 
-import quire.model.metadata.ClusterState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,6 +23,7 @@ import quire.model.Message;
 import quire.model.Network;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;

@@ -96,7 +96,8 @@ class BackupCopiesTest {
             cluster.runFor(ofMillis(PERIOD_MILLIS / 4));
         }
         Remains remains = Remains.of(cluster);
-        Remains.Restored restored = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+        Remains.Restored restored =
+                remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
 
         // The stated time stays within milliseconds of the change of policy, on either side of it.
         assertThat(restored.missing()).allMatch(line -> line.startsWith("bank.table: its settings were changed"));

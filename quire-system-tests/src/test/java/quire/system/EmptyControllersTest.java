@@ -136,7 +136,10 @@ class EmptyControllersTest {
     }
 
     private static void awaitTheTopic(NodeProcess node) {
-        Await.until(node + " knows the topic", LIMIT, () -> node.get("/api/node/catalog").body().contains("orders"));
+        Await.until(
+                node + " knows the topic",
+                LIMIT,
+                () -> node.get("/api/node/catalog").body().contains("orders"));
     }
 
     @Test

@@ -35,7 +35,7 @@ public final class LossPreview {
         if (!log.damage().equals(Damage.NONE)) {
             lines.add(
                     "That log is damaged. The damaged messages are given up. So are those before them in the same piece,"
- + " if the damage may have struck the end of a transaction, or groups' offsets.");
+                            + " if the damage may have struck the end of a transaction, or groups' offsets.");
         }
         for (Replica other : details.replicas()) {
             if (other.node() != kept.node()) {

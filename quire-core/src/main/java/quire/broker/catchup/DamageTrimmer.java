@@ -1,8 +1,5 @@
 package quire.broker.catchup;
 
-import quire.model.entry.CommittedBatch;
-import quire.model.entry.BatchInfo;
-import quire.feature.transactions.partition.LostMarkers;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,8 +17,11 @@ import quire.broker.replica.LocalJournal;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.feature.retention.TrimPoint;
 import quire.feature.tiering.state.Tiers;
+import quire.feature.transactions.partition.LostMarkers;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
+import quire.model.entry.BatchInfo;
+import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.Catalog;
@@ -135,7 +135,10 @@ public final class DamageTrimmer {
         if (mayReplaceAMarker && !LostMarkers.areHarmlessFrom(journal.replica().state(), id, damaged.from())) {
             trimPast(damaged);
         } else if (placeholders.stream().allMatch(journal.replica().state()::hasApplied)) {
-            logLoss(id, placeholders.getFirst().bytes().baseOffset(), placeholders.getLast().endOffset());
+            logLoss(
+                    id,
+                    placeholders.getFirst().bytes().baseOffset(),
+                    placeholders.getLast().endOffset());
             journal.replica().storeCopies(placeholders);
         }
     }

@@ -31,7 +31,8 @@ record Placeholders(List<CommittedBatch> batches, boolean mayReplaceAMarker) {
         boolean mayReplaceAMarker = false;
         for (long offset = damaged.from(); offset < damaged.to(); ) {
             BatchInfo known = indexed(replica, id, offset);
-            BatchInfo lost = known != null ? known : hole(replica, new OffsetRange(id, offset, damaged.to()), afterLast);
+            BatchInfo lost =
+                    known != null ? known : hole(replica, new OffsetRange(id, offset, damaged.to()), afterLast);
             mayReplaceAMarker |= known == null || (lost.recordCount() == 1 && lost.sizeBytes() == MARKER_BYTES);
             BatchBytes bytes = OF_NOBODY.toBatchAfter(lost.recordCount() - 1);
             bytes.stamp(lost.baseOffset(), lost.epoch());

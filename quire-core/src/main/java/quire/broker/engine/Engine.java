@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.metadata.RegistrationNotices;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import quire.broker.RetryContext;
 import quire.broker.ServingState;
 import quire.broker.journal.HostedJournal;
 import quire.broker.metadata.MetadataFeed;
+import quire.broker.metadata.RegistrationNotices;
 import quire.broker.metadata.TopicDeletions;
 import quire.broker.write.ProducedBatch;
 import quire.model.Message;

@@ -83,19 +83,25 @@ public final class RegistrationNotices {
     }
 
     public void onForeignCaller(int node) {
-        warnOf(node, "is called by node " + node + ", whose disk belongs to another cluster. Keep that disk, and check"
-                + " that the controllers have their own");
+        warnOf(
+                node,
+                "is called by node " + node + ", whose disk belongs to another cluster. Keep that disk, and check"
+                        + " that the controllers have their own");
     }
 
     /** @param controllers those of that node which haven't joined this node's era */
     public void onKeptOut(int node, List<Integer> controllers) {
-        warnOf(node, "keeps node " + node + " out, since a loss of metadata was accepted without its controllers " + controllers
-                + ", which may still be at work" + SEE_RUNBOOK);
+        warnOf(
+                node,
+                "keeps node " + node + " out, since a loss of metadata was accepted without its controllers "
+                        + controllers + ", which may still be at work" + SEE_RUNBOOK);
     }
 
     public void onKeptOutBy(int node) {
-        warnOf(node, "stays apart from node " + node + ", where a loss of metadata was accepted without this node's controllers"
-                + SEE_RUNBOOK);
+        warnOf(
+                node,
+                "stays apart from node " + node
+                        + ", where a loss of metadata was accepted without this node's controllers" + SEE_RUNBOOK);
     }
 
     private void warnOf(int node, String text) {

@@ -81,7 +81,8 @@ class CatalogImageTest {
         for (int part = 0; part < 8; part++) {
             commit(someChange());
             var some = CatalogImage.of(catalog).beyond(gathered.digests()).upTo(limit);
-            assertThat(some.shelves().stream().mapToInt(shelf -> shelf.length).sum()).isLessThanOrEqualTo(limit);
+            assertThat(some.shelves().stream().mapToInt(shelf -> shelf.length).sum())
+                    .isLessThanOrEqualTo(limit);
             gathered = gathered.with(some);
         }
 

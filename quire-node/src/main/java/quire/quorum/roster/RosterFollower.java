@@ -123,7 +123,11 @@ public final class RosterFollower implements AutoCloseable {
                 && theirs.losses() > own.losses()
                 && !theirs.roster().ids().equals(own.roster().ids())
                 && !book.node().hasJoinedAnEraAfter(own.losses());
-        if (isOurs && matters && !mayStillLive && theirs.supersedes(own) && theirs.roster().id() != presumed.id()) {
+        if (isOurs
+                && matters
+                && !mayStillLive
+                && theirs.supersedes(own)
+                && theirs.roster().id() != presumed.id()) {
             owner.adopt(calls.copyFrom(node, theirs), own);
         }
     }

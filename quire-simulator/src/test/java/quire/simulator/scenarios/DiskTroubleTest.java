@@ -1,14 +1,14 @@
 package quire.simulator.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.ArrayList;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -249,7 +249,9 @@ class DiskTroubleTest extends OneJournalStory {
         cluster.healAndSettle();
 
         assertThat(intact).contains(written.getFirst(), written.getLast());
-        assertThat(cluster.await(orders.readVia(orders.leader(), 0, 1 << 20))).filteredOn(text -> !text.isEmpty()).isEqualTo(intact);
+        assertThat(cluster.await(orders.readVia(orders.leader(), 0, 1 << 20)))
+                .filteredOn(text -> !text.isEmpty())
+                .isEqualTo(intact);
     }
 
     @Test

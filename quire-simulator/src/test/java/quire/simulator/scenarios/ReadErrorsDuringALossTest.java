@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.simulator.TransactionalProducer;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +15,7 @@ import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
+import quire.simulator.TransactionalProducer;
 
 /** Reads fail for a while, just when an accepted loss is being carried out. Then they work again. */
 class ReadErrorsDuringALossTest extends OneJournalStory {

@@ -1,13 +1,13 @@
 package quire.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.state.Tiers;
 import quire.model.metadata.AdminCommand;

@@ -1,7 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.model.entry.Payload;
-import quire.model.PieceIds;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -12,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.read.TierVerifier;
 import quire.model.JournalMessage;
+import quire.model.PieceIds;
 import quire.model.entry.Entry;
+import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;

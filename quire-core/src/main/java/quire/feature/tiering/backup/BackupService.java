@@ -43,7 +43,8 @@ public final class BackupService implements NodeService {
                             ? part.oldestKeptPosition()
                             : 0);
             node.service(UploadService.class)
-                    .holdPassesWhile(journal -> node.part(journal, BackupPart.class) instanceof BackupPart part && part.holdsPasses());
+                    .holdPassesWhile(journal ->
+                            node.part(journal, BackupPart.class) instanceof BackupPart part && part.holdsPasses());
         }
     }
 

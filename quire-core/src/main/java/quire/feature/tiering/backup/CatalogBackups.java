@@ -71,8 +71,9 @@ final class CatalogBackups {
     private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> step) {
         return node.barrier()
                 .sync()
-                .thenCompose(isCurrent ->
-                        isCurrent && !isRetired ? step.get() : failedFuture(new CancellationException("no controller answers")));
+                .thenCompose(isCurrent -> isCurrent && !isRetired
+                        ? step.get()
+                        : failedFuture(new CancellationException("no controller answers")));
     }
 
     private CompletableFuture<Void> save(long askedAtMillis) {

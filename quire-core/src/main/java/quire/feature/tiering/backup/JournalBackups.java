@@ -302,7 +302,10 @@ final class JournalBackups {
                                 sequence.get(),
                                 copier.late(),
                                 () -> folder.read(nameBefore, Manifest::read),
-                                new SavedObjects(bucket, bucket.bucket(), node.cluster().restoration().sources())),
+                                new SavedObjects(
+                                        bucket,
+                                        bucket.bucket(),
+                                        node.cluster().restoration().sources())),
                         bucket.worker())
                 .thenCompose(manifest -> folder.write(name, manifest::write)
                         .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
@@ -313,7 +316,9 @@ final class JournalBackups {
                             }
                             if (written != null) {
                                 onSaved(written.name(), written.contents(), version);
-                                lateCopies.onSaved(name, !previous.mappedAmong(copier.late()).isEmpty());
+                                lateCopies.onSaved(
+                                        name,
+                                        !previous.mappedAmong(copier.late()).isEmpty());
                             }
                             previous = previous.withCopies(draft.copiesWith(copier.made));
                             tidyAtMillis = written != null && lateCopies.isEmpty()

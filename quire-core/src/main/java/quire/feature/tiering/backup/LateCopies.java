@@ -1,8 +1,8 @@
 package quire.feature.tiering.backup;
 
-import java.util.OptionalLong;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

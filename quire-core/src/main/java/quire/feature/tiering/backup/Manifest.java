@@ -110,7 +110,9 @@ record Manifest(
         }
 
         Set<Long> mappedAmong(Set<Long> partitionIds) {
-            return partitionIds.stream().filter(id -> mappedPartitions.contains(id.longValue())).collect(Collectors.toSet());
+            return partitionIds.stream()
+                    .filter(id -> mappedPartitions.contains(id.longValue()))
+                    .collect(Collectors.toSet());
         }
 
         Set<ObjectName> namesInUse() {

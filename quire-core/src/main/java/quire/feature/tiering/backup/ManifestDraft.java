@@ -1,8 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.model.WatchedFuture;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +8,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quire.feature.tiering.backup.Manifest.CopyObject;
@@ -23,6 +22,7 @@ import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
+import quire.model.WatchedFuture;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.Section;
 import quire.model.metadata.Topic;
@@ -254,7 +254,11 @@ final class ManifestDraft {
      * @param readPrevious gets the previous backup's whole manifest
      */
     CompletableFuture<Manifest> completedBy(
-            List<CopyObject> added, long nextSequence, Set<Long> late, Supplier<CompletableFuture<Manifest>> readPrevious, SavedObjects objects) {
+            List<CopyObject> added,
+            long nextSequence,
+            Set<Long> late,
+            Supplier<CompletableFuture<Manifest>> readPrevious,
+            SavedObjects objects) {
         Manifest whole = manifest.withCopies(copiesWith(added), nextSequence);
         if (late.isEmpty()) {
             return WatchedFuture.completedFuture(whole);
@@ -262,7 +266,9 @@ final class ManifestDraft {
         Set<Long> fromMap = previous.mappedAmong(late);
         CompletableFuture<PartialManifest.Mapped> mapped = fromMap.isEmpty()
                 ? WatchedFuture.completedFuture(PartialManifest.Mapped.NONE)
-                : readPrevious.get().thenCompose(earlier -> PartialManifest.Mapped.find(earlier, whole, fromMap, objects));
+                : readPrevious
+                        .get()
+                        .thenCompose(earlier -> PartialManifest.Mapped.find(earlier, whole, fromMap, objects));
         return mapped.thenApply(found -> new PartialManifest(journal, listing, previous, late, found).applyTo(whole));
     }
 }

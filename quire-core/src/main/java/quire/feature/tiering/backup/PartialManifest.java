@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,7 +39,8 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
     record Mapped(Map<PieceKey, SavedPiece> pieces, List<Extent> extents) {
         static final Mapped NONE = new Mapped(Map.of(), List.of());
 
-        static CompletableFuture<Mapped> find(Manifest previous, Manifest draft, Set<Long> partitions, SavedObjects objects) {
+        static CompletableFuture<Mapped> find(
+                Manifest previous, Manifest draft, Set<Long> partitions, SavedObjects objects) {
             var found = new Mapped(
                     Manifest.byKey(previous.pieces().stream()
                             .filter(saved -> partitions.contains(PieceIds.partitionOf(saved.id())))

@@ -88,22 +88,22 @@ final class RestorePlanner {
     private RestorePlan plan() {
         List<JournalKind> journals = journals();
         errand.forEachJournal(journals.size(), this::check, this::add);
+        List<String> removed = new ArrayList<>();
         if (!removals.listsAllSince(statedMillis())) {
             // A change of controller can look just the same, so that is no reason to refuse.
             lastBeforeAnUnknownTopic()
                     .ifPresent(before -> completeMillis = Math.min(completeMillis, completeMillisOf(before)));
             lastBeforeAnUnknownTopic()
-                    .ifPresent(before -> unsaved.add("a topic may have been made and deleted just after "
+                    .ifPresent(before -> removed.add("a topic may have been made and deleted just after "
                             + Instant.ofEpochMilli(before.name().wallMillis())));
         }
         for (BackupName name : sinceStatedTime(catalogs).stream().skip(1).toList()) {
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
         errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
-        List<String> removed = removals.result(statedMillis()).entrySet().stream()
-                .map(each -> "%s: %s after that time, or just before it"
-                        .formatted(topics.nameOf(each.getKey()), each.getValue().text))
-                .toList();
+        removals.result(statedMillis())
+                .forEach((number, cause) -> removed.add(
+                        "%s: %s after that time, or just before it".formatted(topics.nameOf(number), cause.text)));
         SortedMap<Integer, BackupName> chosen = new TreeMap<>();
         manifests.forEach((journal, names) -> chosen.put(journal, names.getFirst()));
         long latestMillis = chosen.values().stream()
@@ -125,7 +125,8 @@ final class RestorePlanner {
         SavedCatalog later = catalog;
         for (BackupName name : sinceStatedTime(catalogs).stream().skip(1).toList()) {
             if (readCatalog(name).orElse(null) instanceof Found<SavedCatalog> earlier) {
-                if (completeMillisOf(earlier) < completeMillis && SavedTopics.mayMissATopic(earlier.contents(), later)) {
+                if (completeMillisOf(earlier) < completeMillis
+                        && SavedTopics.mayMissATopic(earlier.contents(), later)) {
                     found = Optional.of(earlier);
                 }
                 later = earlier.contents();

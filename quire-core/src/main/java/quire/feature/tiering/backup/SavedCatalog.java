@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.Lineage;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -9,6 +8,7 @@ import quire.model.metadata.Catalog;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Lineage;
 import quire.model.metadata.Login;
 import quire.model.metadata.Restoration;
 import quire.model.metadata.Tenant;
@@ -73,7 +73,7 @@ public record SavedCatalog(
                 .struct(restoration, Restoration::write)
                 .struct(rows, CatalogImage.Rows::write)
                 .int64(doubtMillis)
-.structs(skips, Lineage.Skip::write);
+                .structs(skips, Lineage.Skip::write);
     }
 
     public static SavedCatalog read(ByteReader in) {
@@ -85,6 +85,6 @@ public record SavedCatalog(
                 in.struct(Restoration::read),
                 in.struct(CatalogImage.Rows::read),
                 in.int64(),
-in.structs(Lineage.Skip::read));
+                in.structs(Lineage.Skip::read));
     }
 }

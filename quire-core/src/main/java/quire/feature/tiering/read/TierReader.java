@@ -1,14 +1,11 @@
 package quire.feature.tiering.read;
 
-import quire.partition.Partition;
-import quire.feature.tiering.state.EvictedSpan;
-import quire.model.WatchedFuture;
-import java.util.OptionalInt;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,13 +18,16 @@ import org.slf4j.LoggerFactory;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.state.EvictedSpan;
 import quire.feature.tiering.state.TierMap;
 import quire.feature.tiering.state.Tiers;
 import quire.model.TenantBudget;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.BatchQuery;
 import quire.model.entry.CommittedBatch;
+import quire.partition.Partition;
 import quire.spi.BucketException;
 import quire.spi.EvictedBatches;
 import quire.spi.NodeService;
@@ -150,7 +150,8 @@ public final class TierReader implements EvictedBatches, NodeService {
     public CompletableFuture<OptionalInt> knownEpochBefore(ReplicaView replica, long pieceId, long offset) {
         return WatchedFuture.supplyAsync(
                 () -> {
-                    EvictedSpan evicted = replica.state().machine(Tiers.TYPE).endOf(pieceId).evicted();
+                    EvictedSpan evicted =
+                            replica.state().machine(Tiers.TYPE).endOf(pieceId).evicted();
                     if (offset > 0 && evicted.to() == offset) {
                         return OptionalInt.of(evicted.lastEpoch());
                     }
@@ -168,12 +169,14 @@ public final class TierReader implements EvictedBatches, NodeService {
             @Nullable Slack slack,
             LongFunction<CompletableFuture<Optional<BatchInfo>>> from) {
         long end = piece.localStart();
-        Tiers.TieredEnd tiered = piece.replica().state().machine(Tiers.TYPE).endOf(piece.key().pieceId());
+        Tiers.TieredEnd tiered =
+                piece.replica().state().machine(Tiers.TYPE).endOf(piece.key().pieceId());
         if (tiered.offset() < end) {
             return failedFuture(piece.unlisted(end - 1));
         }
         if (tiered.evicted().rulesOut(query, end)
-                || (piece.key().in(piece.replica().state()) instanceof PieceView held && held.maxTimestamp() < query.timestamp())) {
+                || (piece.key().in(piece.replica().state()) instanceof PieceView held
+                        && held.maxTimestamp() < query.timestamp())) {
             return from.apply(end);
         }
         return unlessOvertaken(

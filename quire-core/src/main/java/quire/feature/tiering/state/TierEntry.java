@@ -1,6 +1,5 @@
 package quire.feature.tiering.state;
 
-import quire.model.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +7,7 @@ import quire.feature.tiering.object.Extent;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 import quire.model.entry.FeaturePayload;
 
 /** The entries of {@link Tiers}. Evictions are the core's, since the store acts on them. */
@@ -185,5 +185,9 @@ public sealed interface TierEntry extends FeaturePayload {
                             .struct(m.extents(), (each, o) -> o.bytes(each.directory())),
                     in -> new RestoredExtents(in.int32(), in.bool(), in.struct(i -> new Tiered(i.bytes()))))
             .add(105, Restored.class, Restored::write, Restored::read)
-            .add(106, Evicting.class, (m, out) -> out.structs(m.spans(), PieceSpan::write), in -> new Evicting(in.structs(PieceSpan::read)));
+            .add(
+                    106,
+                    Evicting.class,
+                    (m, out) -> out.structs(m.spans(), PieceSpan::write),
+                    in -> new Evicting(in.structs(PieceSpan::read)));
 }

@@ -1,6 +1,5 @@
 package quire.feature.tiering.state;
 
-import quire.model.codec.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -8,6 +7,7 @@ import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.Span;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.model.entry.SavedPiece;
@@ -43,7 +43,11 @@ public final class Tiers implements JournalStateMachine {
      *
      * @param liveBytes the size of those that are still retained
      */
-    public record TieredEnd(long offset, long bytesBefore, long liveBytes, @Since(2) EvictedSpan evicted) {
+    public record TieredEnd(
+            long offset,
+            long bytesBefore,
+            long liveBytes,
+            @Since(2) EvictedSpan evicted) {
         private static final TieredEnd NONE = new TieredEnd(0, 0, 0, EvictedSpan.NONE);
 
         void write(ByteWriter out) {
@@ -158,7 +162,13 @@ public final class Tiers implements JournalStateMachine {
 
     private void noteEvicted(long pieceId, EvictedSpan span) {
         if (pieces.get(pieceId) instanceof TieredEnd end && span.to() <= end.offset()) {
-            pieces.put(pieceId, new TieredEnd(end.offset(), end.bytesBefore(), end.liveBytes(), end.evicted().followedBy(span)));
+            pieces.put(
+                    pieceId,
+                    new TieredEnd(
+                            end.offset(),
+                            end.bytesBefore(),
+                            end.liveBytes(),
+                            end.evicted().followedBy(span)));
         }
     }
 
@@ -266,7 +276,9 @@ public final class Tiers implements JournalStateMachine {
     private void setEnd(PieceView piece, long offset, long bytesBefore) {
         long live = Math.max(0, bytesBefore - piece.bytesBeforeStart());
         liveBytes += live - endOf(piece.id()).liveBytes();
-        pieces.put(piece.id(), new TieredEnd(offset, bytesBefore, live, endOf(piece.id()).evicted()));
+        pieces.put(
+                piece.id(),
+                new TieredEnd(offset, bytesBefore, live, endOf(piece.id()).evicted()));
     }
 
     @Override

@@ -1,9 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.feature.tiering.state.TierEntry;
-import quire.feature.tiering.state.EvictedSpan;
-import quire.feature.tiering.object.Span;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,10 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.Span;
+import quire.feature.tiering.state.EvictedSpan;
 import quire.feature.tiering.state.Run;
+import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.Headroom;
 import quire.model.Ticks;
@@ -187,10 +187,12 @@ final class Evictor {
             evictions.add(new Payload.Eviction(id, span.endOffset(), span.bytesAfter()));
             if (term.service.node.cluster().versions().allows(2)) {
                 described.add(new TierEntry.PieceSpan(
-                        id, new EvictedSpan(span.baseOffset(), span.endOffset(), span.lastEpoch(), span.maxTimestamp())));
+                        id,
+                        new EvictedSpan(span.baseOffset(), span.endOffset(), span.lastEpoch(), span.maxTimestamp())));
             }
         });
-        return WatchedFuture.allOf(commit(described, TierEntry.Evicting::new), commit(evictions, Payload.Evictions::new));
+        return WatchedFuture.allOf(
+                commit(described, TierEntry.Evicting::new), commit(evictions, Payload.Evictions::new));
     }
 
     private <T> CompletableFuture<Void> commit(List<T> rows, Function<List<T>, Payload> entry) {

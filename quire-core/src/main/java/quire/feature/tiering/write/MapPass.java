@@ -116,7 +116,9 @@ final class MapPass {
     private boolean canNeverCount(ObjectName object) {
         boolean isClosed =
                 object.epoch() < term.epoch || (object.epoch() == term.epoch && object.sequence() < openSequence);
-        int lossEpoch = Math.max(term.journal.row().lossEpoch(), term.service.node.cluster().lineage().era().number());
+        int lossEpoch = Math.max(
+                term.journal.row().lossEpoch(),
+                term.service.node.cluster().lineage().era().number());
         return object.clusterId() != term.clusterId()
                 || object.epoch() < Math.min(lossEpoch, term.epoch)
                 || (isClosed && term.state.epochId(object.epoch()) == object.epochId());

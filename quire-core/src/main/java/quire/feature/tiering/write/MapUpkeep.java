@@ -94,7 +94,8 @@ final class MapUpkeep {
     }
 
     private boolean isPassDue(long now) {
-        if (term.service.arePassesHeld(term.journal.id()) && damage.toUploadAgain().isEmpty()) {
+        if (term.service.arePassesHeld(term.journal.id())
+                && damage.toUploadAgain().isEmpty()) {
             return false;
         }
         if (isPassCutShort || !damage.toUploadAgain().isEmpty()) {

@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.Lineage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +33,7 @@ import quire.model.entry.Section;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Lineage;
 import quire.model.metadata.Member;
 import quire.model.metadata.Restoration;
 import quire.model.metadata.Topic;
@@ -99,7 +99,8 @@ public class BackupFormatFuzzTest {
                 4,
                 new Restoration(false, 5, List.of(new Restoration.Source(6, "old/")), true),
                 new CatalogImage.Rows(List.of(topic), List.of(), List.of(), List.of()),
-                3, List.of(new Lineage.Skip(7, 9)));
+                3,
+                List.of(new Lineage.Skip(7, 9)));
         return List.of(
                 new ByteWriter().struct(manifest, Manifest::write).toArray(),
                 new ByteWriter().struct(catalog, SavedCatalog::write).toArray(),
