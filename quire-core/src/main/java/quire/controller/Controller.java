@@ -1,6 +1,5 @@
 package quire.controller;
 
-import quire.protocol.MessageCodec;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +34,7 @@ import quire.protocol.ControlMessage.Hello;
 import quire.protocol.ControlMessage.Offer;
 import quire.protocol.ControlMessage.Outset;
 import quire.protocol.ControlMessage.Pull;
+import quire.protocol.MessageCodec;
 
 /**
  * One voter of the controller quorum. Every voter keeps the committed metadata and hands it to nodes that ask, so a node

@@ -3,6 +3,7 @@ package quire.feature.tiering.backup;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.Topology;
 import quire.spi.NodeContext;
 
 /** Makes and deletes the backups of the metadata. The leader of journal 0 does so, by that journal's clock, or one node while there is no journal. */
@@ -79,7 +81,7 @@ final class CatalogBackups {
     private CompletableFuture<Void> save(long askedAtMillis) {
         ClusterState cluster = node.cluster();
         var name = new BackupName(
-                cluster.lineage().era().number(), cluster.version(), clock.getAsLong(), bucket.latestWallMillis(), 0);
+                cluster.lineage().era().number(), cluster.version(), ownMillis(), bucket.latestWallMillis(), 0);
         // Without a key, whoever reads the bucket could guess passwords at leisure.
         SavedCatalog saved = SavedCatalog.of(
                 cluster, bucket.catalogSecret().length > 0, Math.max(0, name.wallMillis() - askedAtMillis));
@@ -92,6 +94,17 @@ final class CatalogBackups {
                             rhythm.onSaved(name, true);
                         },
                         node.engine());
+    }
+
+    /** Two replicas save side by side until they have seen each other's keys. Each has its own milliseconds, so that they never share a name. */
+    private long ownMillis() {
+        Topology topology = node.cluster().topology();
+        int self = node.config().self().node();
+        List<Integer> savers = topology.journals().isEmpty()
+                ? List.of(self)
+                : topology.journal(0).replicas();
+        long now = clock.getAsLong();
+        return now - Math.floorMod(now - savers.indexOf(self), savers.size());
     }
 
     private CompletableFuture<Void> prune() {
