@@ -172,6 +172,7 @@ final class ActiveController {
                     detector.excuseWhileLoading(node);
                 }
                 detector.answered(node, pong.stopping(), pong.version(), state);
+                detector.noteCpuWait(node, pong.vitals());
                 registrar.explainIfStale(node);
                 // Loading makes it slow, which harms nobody until it leads.
                 if (!pong.loading() || FailureDetector.leadsAny(node, state.topology())) {

@@ -15,4 +15,9 @@ public interface Network {
     default boolean isLinkFull(int node) {
         return false;
     }
+
+    /** Whether this node sends clients much, and that has lately met a queue in the network. It may crowd these messages out. */
+    default boolean areRepliesQueued() {
+        return false;
+    }
 }

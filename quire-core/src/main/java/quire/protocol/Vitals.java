@@ -20,6 +20,7 @@ import quire.protocol.NodeReport.Delay;
  * @param isWarmingUp whether its process is so new that it must be expected to be slow
  * @param fullLinks the nodes to which it has more to send than gets through, though much does
  * @param cpuWaitMicros the longest that want of CPU has lately held up its engine between two ticks
+ * @param areRepliesQueued whether it sends clients much, and that has lately met a queue in the network
  */
 public record Vitals(
         List<Echoes> echoes,
@@ -31,7 +32,9 @@ public record Vitals(
         long carriedBytes,
         boolean isWarmingUp,
         @Since(2) List<Integer> fullLinks,
-        @Since(2) long cpuWaitMicros) {
+        @Since(2) long cpuWaitMicros,
+ @Since(2) boolean areRepliesQueued) {
+
 
     /**
      * @param micros their round trips, in all
@@ -62,7 +65,7 @@ public record Vitals(
                 .int64(carriedBytes)
                 .bool(isWarmingUp)
                 .list(fullLinks, (item, o) -> o.int32(item))
-                .int64(cpuWaitMicros);
+                .int64(cpuWaitMicros).bool(areRepliesQueued);
     }
 
     static Vitals read(ByteReader in) {
@@ -75,7 +78,6 @@ public record Vitals(
                 in.list(each -> each.constant(NodeCondition.values())),
                 in.int64(),
                 in.bool(),
-                in.list(ByteReader::int32),
-                in.int64());
+                in.list(ByteReader::int32), in.int64(), in.bool());
     }
 }

@@ -221,6 +221,11 @@ public final class JournalLeader {
         return isAnyFull && canCommit();
     }
 
+    /** Whether its own replies to consumers may be why members are silent, since the controller still hears them all. */
+    public boolean mayBeCrowdedOut() {
+        return node.hearsController() && canCommit() && node.areRepliesQueued();
+    }
+
     public boolean hasFlushed(int follower, long end) {
         return feeds.get(follower) instanceof FollowerFeed feed && feed.progress.flushedEnd >= end;
     }

@@ -1,5 +1,6 @@
 package quire.controller;
 
+import quire.model.metadata.JournalRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.controller.BalancingTest.TRAFFIC;
 import static quire.controller.BalancingTest.hotSet;
@@ -130,6 +131,26 @@ class FragileTenantsTest {
 
         assertThat(cluster.isRelieved(1)).isFalse();
         assertThat(leadersOf(cluster, 600, _ -> true)).isEqualTo(leaders);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatIsLateOnAFullLinkKeepsItsJournals(boolean controllerChanges) {
+        var cluster = new ModelCluster(3, 600, 1);
+        cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
+        cluster.run(5);
+        var leaders = cluster.journals(HOT).stream().map(JournalRow::leader).toList();
+
+        cluster.traffic.narrow.add(1);
+        cluster.traffic.filledByClients.add(1);
+        cluster.run(120);
+        if (controllerChanges) {
+            cluster.replaceController();
+            cluster.run(60);
+        }
+
+        assertThat(cluster.isRelieved(1)).isTrue();
+        assertThat(cluster.journals(HOT)).map(JournalRow::leader).isEqualTo(leaders);
     }
 
     /** Its own tenants may be all that makes it slow. */

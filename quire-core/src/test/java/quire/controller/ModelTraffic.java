@@ -53,6 +53,9 @@ final class ModelTraffic {
     /** Nodes whose link or disk is filled by a consumer's backlog. */
     final Set<Integer> replaying = new HashSet<>();
 
+    /** Nodes that see a queue on the way to their clients. */
+    final Set<Integer> filledByClients = new HashSet<>();
+
     /** How long hot partitions' writes wait for their leader's link, whichever node that is. */
     double pacingMicros;
 
@@ -155,7 +158,7 @@ final class ModelTraffic {
             // Nodes are made busier by more bytes.
             double rate = held[node] * mean * JournalRow.COPIES * utilisation / USUAL_UTILISATION
                     + 3 * led[node] * mean
-                    + (replaying.contains(node) ? 1e8 : 0);
+                    + (replaying.contains(node) ? 1e8 : 0) + (filledByClients.contains(node) ? 1e10 : 0);
             carriedBytes.merge(node, (long) (rate / Ticks.PER_SECOND), Long::sum);
         }
         leaders.values().forEach(leader -> leader.meter().tick());
@@ -208,8 +211,9 @@ final class ModelTraffic {
     /** Follows {@link #reports}. */
     Vitals vitals(int node) {
         List<Delay> races = Objects.requireNonNullElse(quietRaces.remove(node), List.of());
+        long queueMicros = filledByClients.contains(node) ? 50_000 : 0;
         return new Vitals(
-                List.of(), races, List.of(), 0, 0, List.of(), carriedBytes.getOrDefault(node, 0L), false, List.of(), 0);
+                queueMicros == 0 ? List.of() : List.of(new Vitals.Echoes(node + 1, 1, queueMicros, 0)), races, List.of(), 0, 0, List.of(), carriedBytes.getOrDefault(node, 0L), false, List.of(), 0, queueMicros > 0);
     }
 
     private void race(JournalRow row, double[] delays, List<Delay> races) {

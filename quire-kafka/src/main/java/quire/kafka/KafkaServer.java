@@ -161,6 +161,11 @@ public final class KafkaServer implements AutoCloseable {
         return port.stats(fetch.parkedFetches());
     }
 
+    /** Whether it sends much, and that has lately met a queue in the network. */
+    public boolean areRepliesQueued() {
+        return port.areRepliesQueued();
+    }
+
     public List<Loop> loops() {
         return port.loops();
     }

@@ -1,5 +1,6 @@
 package quire.node;
 
+import quire.kafka.KafkaServer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -101,7 +102,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Engine engine;
     private volatile @Nullable Voter voter;
     private volatile Supplier<List<NodeCondition>> faults = List::of;
-    private volatile LongSupplier clientBytes = () -> 0;
+    private volatile @Nullable KafkaServer frontEnd;
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
@@ -168,9 +169,9 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         return fuse.guard(pool);
     }
 
-    void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, LongSupplier bytesSentToClients)
+    void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, KafkaServer server)
             throws IOException {
-        clientBytes = bytesSentToClients;
+        frontEnd = server;
         faults = frontEndFaults;
         voter = localVoter;
         links.listen();
@@ -505,7 +506,12 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     @Override
     public long bytesSentToClients() {
-        return clientBytes.getAsLong();
+        return frontEnd instanceof KafkaServer server ? server.stats().bytesOut() : 0;
+    }
+
+    @Override
+    public boolean areRepliesQueued() {
+        return frontEnd instanceof KafkaServer server && server.areRepliesQueued();
     }
 
     @Override

@@ -116,7 +116,7 @@ public final class Node implements NodeView {
                 config.httpNames(),
                 config.frontDoor().proxies(),
                 this);
-        host.start(voter, this::faults, () -> kafka.stats().bytesOut());
+        host.start(voter, this::faults, kafka);
         stallWatch.start(() -> voter().ifPresent(own -> {
             own.giveWayIfStuck(stallWatch.secondsStuck(own.progress()));
             own.handOverIfExpired(broker().cluster().topology().conditionOf(config.id()));

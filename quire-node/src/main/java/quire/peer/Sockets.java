@@ -1,5 +1,6 @@
 package quire.peer;
 
+import quire.pacing.TcpInfo;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -52,14 +53,6 @@ public final class Sockets {
     private static final int CONGESTION_NAME_BYTES = 16;
     private static final RawUnixChannelOption TCP_CONGESTION =
             new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, CONGESTION_NAME_BYTES);
-
-    // The kernel's struct tcp_info, as far as Linux 4.19 fills it.
-    private static final RawUnixChannelOption TCP_INFO =
-            new RawUnixChannelOption("TCP_INFO", /* level= */ 6, /* optname= */ 11, /* length= */ 216);
-    private static final int ACKNOWLEDGED_AT = 120;
-    private static final int UNSENT_AT = 144;
-    private static final int SENT_AT = 200;
-    private static final int REPEATED_AT = 208;
 
     private final EventLoop loop;
     private final InetSocketAddress bound;
@@ -167,18 +160,10 @@ public final class Sockets {
      * @param heldBytes that have yet to be given to the channel
      */
     static SendBacklog.Reading progressOf(Channel channel, long heldBytes) {
-        if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
-            return SendBacklog.Reading.NONE;
-        }
-        try {
-            ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
-            long acknowledged = info.getLong(ACKNOWLEDGED_AT);
-            long inFlight = Math.max(0, info.getLong(SENT_AT) - info.getLong(REPEATED_AT) - acknowledged);
-            long queued = QUEUED_BYTES.high() - channel.bytesBeforeUnwritable();
-            return new SendBacklog.Reading(acknowledged, heldBytes + queued + info.getInt(UNSENT_AT) + inFlight);
-        } catch (ChannelException closedMeanwhile) {
-            return SendBacklog.Reading.NONE;
-        }
+        long queued = heldBytes + QUEUED_BYTES.high() - channel.bytesBeforeUnwritable();
+        return TcpInfo.of(channel)
+                .map(info -> new SendBacklog.Reading(info.deliveredBytes(), queued + info.undeliveredBytes()))
+                .orElse(SendBacklog.Reading.NONE);
     }
 
     /**

@@ -124,6 +124,7 @@ final class VitalsMonitor implements NodeService {
                                 .filter(host::isLinkFull)
                                 .toList()
                         : List.of(),
-                tellsOfOverload ? host.cpuWaitMicros() : 0);
+                tellsOfOverload ? host.cpuWaitMicros() : 0,
+ tellsOfOverload && host.areRepliesQueued());
     }
 }

@@ -94,6 +94,11 @@ public final class Detours implements Network, NodeService {
     }
 
     @Override
+    public boolean areRepliesQueued() {
+        return network.areRepliesQueued();
+    }
+
+    @Override
     public void subscribe(Inbox inbox) {
         inbox.on(WayProbe.class, (from, probe) -> onProbe(from.node(), from.node(), probe));
         inbox.on(Relayed.class, (from, relayed) -> {

@@ -54,6 +54,11 @@ public final class NodeMessenger implements ReplicationContext {
     }
 
     @Override
+    public boolean areRepliesQueued() {
+        return network.areRepliesQueued();
+    }
+
+    @Override
     public Member self() {
         return self;
     }

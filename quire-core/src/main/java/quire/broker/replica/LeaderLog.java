@@ -25,6 +25,9 @@ public final class LeaderLog implements ControlLog {
     /** Longer than it takes to drop a stalled follower, and shorter than the timeouts that we advise for clients. */
     public static final int STUCK_TICKS = Ticks.ofMillis(2300);
 
+    /** By then the controller has demoted a node whose links are really broken. */
+    private static final int CROWDED_TICKS = Ticks.ofMillis(8000);
+
     /** Leaves the followers over a second to answer. */
     private static final int ASK_TICKS = Ticks.PER_SECOND;
 
@@ -53,6 +56,7 @@ public final class LeaderLog implements ControlLog {
 
     private long committedMark;
     private int ticksWithoutProgress;
+    private boolean wasCrowdedOut;
     private int ticksWithoutCommit;
     private int successor = JournalRow.NOBODY;
     private boolean isPreparingHandover;
@@ -111,7 +115,7 @@ public final class LeaderLog implements ControlLog {
 
     /** Its followers don't even answer, so another node may be the leader by now, and clients should look for it. */
     public boolean isCutOff() {
-        return ticksWithoutProgress > STUCK_TICKS;
+        return ticksWithoutProgress > (wasCrowdedOut ? CROWDED_TICKS : STUCK_TICKS);
     }
 
     @Override
@@ -249,6 +253,9 @@ public final class LeaderLog implements ControlLog {
         } else if (!leader.waitsOnlyForFullLinks() && ++ticksWithoutProgress == ASK_TICKS) {
             // Followers answer this without a flush.
             leader.requestConfirmation();
+        }
+        if (ticksWithoutProgress == STUCK_TICKS) {
+            wasCrowdedOut = leader.mayBeCrowdedOut();
         }
         if (isCutOff()) {
             refuseWaiters(Outcome.TIMED_OUT);

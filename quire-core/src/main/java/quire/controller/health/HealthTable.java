@@ -1,5 +1,6 @@
 package quire.controller.health;
 
+import quire.model.Ticks;
 import static quire.model.metadata.NodeCondition.BROKEN_LINKS;
 import static quire.model.metadata.NodeCondition.HEALTHY;
 import static quire.model.metadata.NodeCondition.STALLED_DISK;
@@ -44,6 +45,9 @@ public final class HealthTable {
     /** One that is held up for so long leaves bytes standing in its links. */
     private static final long BACKLOG_MICROS = 50_000;
 
+    /** Replies to consumers can crowd a connection out until it is made again. Writes still resume within 10 s if it is broken. */
+    private static final int CROWDED_TICKS = Ticks.ofMillis(3500);
+
     private final Predicate<NodeInfo> answersForItsLinks;
     private final LongSupplier nanos;
     private final Map<Integer, NodeChart> charts = new HashMap<>();
@@ -71,7 +75,7 @@ public final class HealthTable {
             // The answer may be waiting behind the peer's own entries.
             vitals.stalledPeers().stream()
                     .filter(peer -> !fullLinks.include(node.id(), peer))
-                    .forEach(peer -> stalls.add(node.id(), peer));
+                    .forEach(peer -> stalls.addOnceItHasLasted(node.id(), peer, readings.isFilledByClients(node.id()) || readings.isFilledByClients(peer) ? CROWDED_TICKS : 0));
             chartOf(node).noteLoad(vitals.carriedBytes());
             for (int peer : vitals.fullLinks()) {
                 fullLinks.add(node.id(), peer);
@@ -93,11 +97,11 @@ public final class HealthTable {
         return latenesses.get(node) instanceof Lateness lateness ? lateness.relief() : Ping.RELIEF_UNKNOWN;
     }
 
-    /** One that was late only for want of CPU sheds its hot partitions, but no journal changes leader for that. */
+    /** One that was late only for want of CPU, or on a full link, sheds its hot partitions, but no journal changes leader for that. */
     public boolean mustGiveUpHotJournals(int node) {
         return latenesses.get(node) instanceof Lateness lateness
                 && lateness.relief() >= NO_HOT_LOAD
-                && !lateness.wasShortOfCpu;
+                && lateness.isAtFault;
     }
 
     /** @param topology as committed */
@@ -112,7 +116,7 @@ public final class HealthTable {
             if (wasPaused
                     || !node.isRunning()
                     || !answersForItsLinks.test(node)
-                    || readings.cpuWaitMicros(node.id()) > PAUSE_MICROS) {
+                    || readings.cpuWaitMicros(node.id()) > PAUSE_MICROS ) {
                 stalls.excuse(node.id());
             }
             if (stallOf(node, topology) != HEALTHY) {
@@ -141,7 +145,7 @@ public final class HealthTable {
                 chartOf(node).forget();
             } else if (!signs.isEmpty()) {
                 List<NodeCondition> certain = new ArrayList<>(readings.faultsOf(node.id()));
-                boolean isOnFullLink = fullLinks.touch(node.id());
+                boolean isOnFullLink = fullLinks.touch(node.id()) || readings.isFilledByClients(node.id());
                 // If most nodes carry more with room to spare, its card is at fault, and not its load.
                 boolean isNarrow =
                         isOnFullLink && !isSlowToReceive(node, topology) && carriesLessThanMost(node, topology);
@@ -216,7 +220,7 @@ public final class HealthTable {
         if (earned > lateness.relief()
                 && !isExplained
                 && (lateness.relief() > 0 || relieved < Math.max(1, latenesses.size() / (lateness.isLate() ? 3 : 5)))) {
-            lateness.wasShortOfCpu = readings.isShortOfCpu(id);
+            lateness.isAtFault = !readings.isShortOfCpu(id) && !chartOf(node).wasLatelyOnFullLink();
             lateness.setRelief(
                     earned,
                     lateness.isLate()

@@ -33,8 +33,8 @@ final class Lateness {
     private static final int LONGEST_RECOVERY_SECONDS = 6 * 3600;
 
     private final int node;
-    /** Whether it earned its latest step while short of CPU. */
-    boolean wasShortOfCpu;
+    /** Whether this controller saw it earn its latest step with neither its cores nor its link full. */
+    boolean isAtFault;
 
     private double asFollower = 1;
     private double suspicion = 1;

@@ -22,6 +22,9 @@ final class NodeChart {
     private static final int SETBACK_SECONDS = 3;
     private static final int RECENT_SECONDS = 4;
 
+    /** Lateness takes about so long to build up, and to fade. */
+    private static final int LATELY_SECONDS = 15;
+
     /** Fewer bytes a second than this fill no link or disk that a node could work with. */
     private static final double LEAST_BULK = 1 << 20;
 
@@ -37,6 +40,7 @@ final class NodeChart {
     private int staySeconds = FIRST_STAY_SECONDS;
     private double wellSeconds;
     private double secondsSinceReturn = RELAPSE_SECONDS;
+    private double secondsSinceFullLink = LATELY_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
     private long carriedBytes;
     private boolean cameWithLoad;
@@ -97,13 +101,15 @@ final class NodeChart {
         // Slowness that came with a tenant's load would follow that load to the next node. Balancing sees to it.
         // A load that has crept up to what a link carries is no more than was borne, but a link that has failed carries
         // less.
-        double excusingRate = isOnFullLink ? borneRate / FAR_LESS : Math.max(LEAST_BULK, ABOUT * borneRate);
-        cameWithLoad = (borneRate >= 0 || isOnFullLink) && Math.max(rate, recentRate()) > excusingRate;
+        double load = Math.max(rate, recentRate());
+        boolean hasLoadRisen = borneRate >= 0 && load > Math.max(LEAST_BULK, ABOUT * borneRate);
+        cameWithLoad = hasLoadRisen || (isOnFullLink && load > borneRate / FAR_LESS);
+        secondsSinceFullLink = isOnFullLink ? 0 : secondsSinceFullLink + seconds;
         for (NodeCondition each : NodeCondition.values()) {
-            double sign =
-                    cameWithLoad && !certain.contains(each) && (each.isSlow() || each == NodeCondition.STALLED_DISK)
-                            ? NO_NEWS
-                            : signs.getOrDefault(each, NO_NEWS);
+            boolean isExcused = each.isSlowReplica()
+                    ? cameWithLoad
+                    : hasLoadRisen && (each.isSlow() || each == NodeCondition.STALLED_DISK);
+            double sign = isExcused && !certain.contains(each) ? NO_NEWS : signs.getOrDefault(each, NO_NEWS);
             evidence.put(each, Math.clamp(evidence.getOrDefault(each, 0.0) + sign, 0, ILL_SECONDS));
         }
         if (signs.values().stream().allMatch(sign -> sign <= 0)) {
@@ -119,6 +125,10 @@ final class NodeChart {
 
     boolean hasMoreLoadThanItHasBorne() {
         return cameWithLoad;
+    }
+
+    boolean wasLatelyOnFullLink() {
+        return secondsSinceFullLink < LATELY_SECONDS;
     }
 
     void forget() {

@@ -1,5 +1,7 @@
 package quire.controller.health;
 
+import java.util.Set;
+import java.util.HashSet;
 import static quire.model.metadata.NodeCondition.SLOW_ANSWERS;
 import static quire.model.metadata.NodeCondition.SLOW_READS;
 import static quire.model.metadata.NodeCondition.SLOW_WRITES;
@@ -50,6 +52,7 @@ final class Readings {
     /** A node that says it keeps freezing has watched that for over a second already, and needs no comparison. */
     private static final double FROZEN_SIGN = 2;
 
+
     private static final int LEAST_SAMPLES = 3;
 
     private final Map<Integer, Delay> acknowledgements = new HashMap<>();
@@ -58,16 +61,29 @@ final class Readings {
     private final Map<Integer, Delay> writes = new HashMap<>();
     private final Map<Integer, Long> flushAges = new HashMap<>();
     private final Map<Integer, Double> longestFlushes = new HashMap<>();
+    private final Map<Integer, Double> longestEchoes = new HashMap<>();
+    private final Set<Integer> filledByClients = new HashSet<>();
     private final Map<Integer, Vitals> latest = new HashMap<>();
 
     void add(int node, NodeReport report, Vitals vitals) {
         report.delays().forEach(delay -> acknowledgements.merge(delay.node(), delay, Delay::plus));
         commits.merge(node, report.commits(), Commits::plus);
-        vitals.echoes().forEach(some -> echoes.merge(NodePair.between(node, some.peer()), some, Echoes::plus));
+        for (Echoes some : vitals.echoes()) {
+            echoes.merge(NodePair.between(node, some.peer()), some, Echoes::plus);
+            double queuedMicros = (double) some.micros() / some.count() - some.leastMicros();
+            longestEchoes.merge(node, queuedMicros, Math::max);
+            longestEchoes.merge(some.peer(), queuedMicros, Math::max);
+        }
+
         vitals.writes().forEach(delay -> writes.merge(delay.node(), delay, Delay::plus));
         flushAges.merge(node, vitals.flushAgeMicros(), Math::max);
         longestFlushes.merge(node, (double) vitals.flushAgeMicros(), Math::max);
         latest.put(node, vitals);
+        if (vitals.areRepliesQueued()) {
+            filledByClients.add(node);
+        } else {
+            filledByClients.remove(node);
+        }
     }
 
     void beginSecond(Topology topology) {
@@ -77,8 +93,10 @@ final class Readings {
         acknowledgements.clear();
         commits.clear();
         flushAges.clear();
-        longestFlushes.keySet().retainAll(topology.nodes().keySet());
-        longestFlushes.replaceAll((_, micros) -> FADING * micros);
+        for (Map<Integer, Double> longest : List.of(longestFlushes, longestEchoes)) {
+            longest.keySet().retainAll(topology.nodes().keySet());
+            longest.replaceAll((_, micros) -> FADING * micros);
+        }
     }
 
     /** Against the other follower of the same entries, hot ones too. A slow leader or a heavy journal delays both alike. */
@@ -109,6 +127,12 @@ final class Readings {
 
     long cpuWaitMicros(int id) {
         return latest.get(id) instanceof Vitals own ? own.cpuWaitMicros() : 0;
+    }
+
+
+    /** A queue that its probes meet too is at its own link, and not further on the way to its clients. */
+    boolean isFilledByClients(int id) {
+        return filledByClients.contains(id) && longestEchoes.getOrDefault(id, 0.0) > ANSWER_MARGIN_MICROS;
     }
 
     /** Far more so than the median node. */

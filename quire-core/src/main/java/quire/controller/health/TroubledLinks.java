@@ -15,14 +15,26 @@ final class TroubledLinks {
     /** After a node's silence, its links need a moment to show that they work. */
     private static final int WAKING_TICKS = 2 * Ticks.PER_SECOND;
 
+    /** Of reports that have come without a second's break. */
+    private record Spell(long firstTick, long lastTick) {}
+
+    private final Map<NodePair, Spell> spells = new HashMap<>();
     private final Map<NodePair, Long> troubledUntil = new HashMap<>();
     private final Map<Integer, Long> excusedUntil = new HashMap<>();
     private long tick;
 
     void tick() {
         tick++;
+        spells.values().removeIf(spell -> spell.lastTick() + Ticks.PER_SECOND <= tick);
         troubledUntil.values().removeIf(until -> until <= tick);
         excusedUntil.values().removeIf(until -> until <= tick);
+    }
+
+    void addOnceItHasLasted(int node, int peer, int ticks) {
+        Spell spell = spells.merge(NodePair.between(node, peer), new Spell(tick, tick), (was, _) -> new Spell(was.firstTick(), tick));
+        if (tick - spell.firstTick() >= ticks) {
+            add(node, peer);
+        }
     }
 
     void add(int node, int peer) {

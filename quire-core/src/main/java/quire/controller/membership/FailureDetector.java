@@ -1,5 +1,6 @@
 package quire.controller.membership;
 
+import quire.protocol.Vitals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ public final class FailureDetector {
     private static final int MAX_GAP_TICKS = 4;
 
     private static final int FIRST_METADATA_TICKS = 30 * Ticks.PER_SECOND;
+    private static final int STARVED_TICKS = 30 * Ticks.PER_SECOND;
     private static final int COLD_SECONDS = 6;
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
@@ -45,6 +47,7 @@ public final class FailureDetector {
         long staleTicks;
         long excusedTicks;
         long coldUntilTick;
+        long starvedUntilTick;
         boolean hasKeptUp;
         boolean isStale;
 
@@ -62,6 +65,7 @@ public final class FailureDetector {
     private final Penalties<Integer> probations = new Penalties<>(FIRST_PROBATION_TICKS, MAX_PROBATION_TICKS);
 
     private final Map<Integer, Long> startTicks = new HashMap<>();
+    private long commonStallUntilTick;
     private long tick;
 
     public FailureDetector(long silenceMillis, long graceMillis) {
@@ -110,6 +114,13 @@ public final class FailureDetector {
         answered(node, stopping);
     }
 
+    /** A node that has waited a third of the allowed silence for a core may soon wait all of it. Any new process does so. */
+    public void noteCpuWait(NodeInfo node, Vitals vitals) {
+        if (!vitals.isWarmingUp() && 3 * vitals.cpuWaitMicros() > 1000L * Ticks.MILLIS * silenceTicks) {
+            watch(node).starvedUntilTick = tick + STARVED_TICKS;
+        }
+    }
+
     public static boolean leadsAny(NodeInfo node, Topology topology) {
         return topology.journals().stream().anyMatch(row -> row.leader() == node.id());
     }
@@ -139,15 +150,22 @@ public final class FailureDetector {
         long quiet = nodes.stream()
                 .filter(node -> node.isRunning() && silentTicks(node) > silenceTicks / 2)
                 .count();
-        int patience = quiet > 1 && 2 * quiet > running ? 3 * silenceTicks : silenceTicks;
+        if (quiet > 1 && 2 * quiet > running) {
+            // They won't all be heard again at the same moment.
+            commonStallUntilTick = tick + LAST_CHANCE_TICKS;
+        }
         List<NodeInfo> changed = new ArrayList<>();
         for (NodeInfo node : nodes) {
-            Liveness liveness = judge(node, patience);
+            Liveness liveness = judge(node, patienceWith(node));
             if (liveness != node.liveness()) {
                 changed.add(node.with(liveness));
             }
         }
         return changed;
+    }
+
+    private int patienceWith(NodeInfo node) {
+        return silenceTicks * (tick < commonStallUntilTick ? 3 : tick < watch(node).starvedUntilTick ? 2 : 1);
     }
 
     private Liveness judge(NodeInfo node, int patience) {

@@ -180,20 +180,20 @@ public final class MovePolicy implements BalancingPolicy {
             if (!node.mayLead()) {
                 onlyLate.remove(node.id());
                 perhapsOnlyLate.removeIf(other -> other == node.id() || !isAway(node));
-            } else if (mustNotLead(node.id(), JournalKind.HOT)) {
+            } else if (mustNotTake(node.id(), JournalKind.HOT)) {
                 onlyLate.add(node.id());
             }
         }
         for (JournalKind kind : JournalKind.values()) {
-            boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotLead(node.id(), kind));
+            boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotTake(node.id(), kind));
             var leaders = new PreferredLeaderBalancer(
                     pending,
                     kind,
                     this::isPinned,
                     id -> pending.topology().node(id) instanceof NodeInfo node
                             && detector.isTrusted(node)
-                            && !mustNotLead(id, kind));
-            leaders.takeAll(row -> mustNotLead(row.preferredLeader(), kind) && !isPinned(row));
+                            && !mustNotTake(id, kind));
+            leaders.takeAll(row -> kind == JournalKind.HOT && health.mustGiveUpHotJournals(row.preferredLeader()) && !isPinned(row));
             // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
             if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
                 leaders.evenOut(node -> mayMovePinned && !onlyLate.contains(node) && !perhapsOnlyLate.contains(node));
@@ -205,8 +205,8 @@ public final class MovePolicy implements BalancingPolicy {
         return !node.mayLead() && node.duty() != NodeInfo.Duty.DECOMMISSION && !detector.isGoneForGood(node);
     }
 
-    private boolean mustNotLead(int node, JournalKind kind) {
-        return kind == JournalKind.HOT && health.mustGiveUpHotJournals(node);
+    private boolean mustNotTake(int node, JournalKind kind) {
+        return kind == JournalKind.HOT && health.relief(node) >= HealthTable.NO_HOT_LOAD;
     }
 
     private void evacuate(HotTargets targets, Topology topology) {
@@ -273,7 +273,7 @@ public final class MovePolicy implements BalancingPolicy {
 
     @Override
     public double ifLeading(JournalRow journal, int node, double led) {
-        return mustNotLead(node, journal.kind()) ? Double.MAX_VALUE : (led + weightOf(journal)) / (1 - handicap(node));
+        return mustNotTake(node, journal.kind()) ? Double.MAX_VALUE : (led + weightOf(journal)) / (1 - handicap(node));
     }
 
     /** The highest step of any of the journal's nodes. */

@@ -50,6 +50,7 @@ public final class ClientPort {
     private final EventLoopGroup group;
     private final PooledByteBufAllocator allocator;
     private final Map<EventExecutor, Loop> loops = new LinkedHashMap<>();
+    private final ReplyQueueWatch replyQueues;
     private @Nullable GuardedPort listener;
 
     public ClientPort(KafkaConfig config, Broker broker) {
@@ -77,6 +78,7 @@ public final class ClientPort {
         var huge = new HugeRequests();
         group.forEach(
                 executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, dismissals, huge)));
+        replyQueues = new ReplyQueueWatch(loops.values().stream().map(loop -> loop.replySamples).toList());
     }
 
     public List<Loop> loops() {
@@ -146,6 +148,10 @@ public final class ClientPort {
                 sum(loop -> loop.counters.bytesOut.get()),
                 sum(loop -> loop.counters.dropped.get()),
                 sum(loop -> loop.counters.throttled.sum()));
+    }
+
+    public boolean areRepliesQueued() {
+        return replyQueues.hasLatelySeenQueue(System.nanoTime());
     }
 
     public List<ThreadProgress> progress() {

@@ -43,6 +43,7 @@ public final class Loop implements ReadBarrier.Scheduler {
     }
 
     final Counters counters = new Counters();
+    final ReplySamples replySamples = new ReplySamples();
     final Shares shares;
     final KafkaConfig config;
     final DisconnectThrottle dismissals;

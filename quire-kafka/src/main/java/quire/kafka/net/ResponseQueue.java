@@ -1,5 +1,8 @@
 package quire.kafka.net;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import quire.pacing.TcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +19,7 @@ final class ResponseQueue {
     private static final int BACKLOG_BYTES = 256 << 10;
 
     private final Channel channel;
+    private final Supplier<Optional<TcpInfo>> tcpInfo;
     private final Loop loop;
     private final Runnable onDrained;
     private final Deque<InFlightRequest> exchanges = new ArrayDeque<>(2);
@@ -36,6 +40,7 @@ final class ResponseQueue {
     ResponseQueue(Channel channel, Loop loop, ReplyMemory memory, Runnable onDrained) {
         this.memory = memory;
         this.channel = channel;
+        this.tcpInfo = () -> TcpInfo.of(channel);
         this.loop = loop;
         this.onDrained = onDrained;
     }
@@ -97,6 +102,7 @@ final class ResponseQueue {
             lastProgressSeconds = loop.seconds();
         }
         bytesInSocket += bytes;
+        loop.replySamples.onSending(tcpInfo, bytes);
         flushing = true;
         channel.flush();
         if (last.isDone()) {

@@ -1,5 +1,9 @@
 package quire.simulator.scenarios;
 
+import quire.simulator.SimulatedNetwork;
+import quire.model.ToController;
+import quire.model.Message.Lane;
+import quire.protocol.ControlMessage.Pong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +93,99 @@ class SaturationTest {
         assertThat(epochs()).isEqualTo(firstEpochs);
     }
 
+    @Test
+    void probesThatRepliesToConsumersCrowdOutForSecondsChangeNoLeader() {
+        busy.reportQueueToClients();
+        var queued = holdLargeMessagesOfBusy();
+        serveConsumers(3);
+        queued.deliver();
+        serveConsumers(3);
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void consumersThatFillALinkGraduallyOrUnderAnEarlierControllerChangeNoLeader(boolean controllerChanges) {
+        serveConsumers(controllerChanges ? 0 : 40);
+        cluster.network().limitLinksOf(busy, 30_000);
+        busy.reportQueueToClients();
+        serveConsumers(5);
+        if (controllerChanges) {
+            cluster.deposeController();
+        }
+
+        serveConsumers(40);
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
+    @Test
+    void aWriteThatRepliesToConsumersCrowdOutForSecondsIsNotRefusedInDoubt() {
+        PlainProducer producer = new PlainProducer(ledByBusy(), ofSeconds(30));
+        busy.reportQueueToClients();
+        var crowded = holdLargeMessagesOfBusy();
+
+        producer.offer("paid");
+        serveConsumers(4);
+        crowded.deliver();
+        serveConsumers(3);
+
+        assertThat(producer.refusals()).isEmpty();
+        assertThat(producer.unacknowledged()).isZero();
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
+    @Test
+    void aNodeWhoseLinksAreBrokenIsDemotedThoughItsRepliesMeetAQueue() {
+        busy.reportQueueToClients();
+        holdLargeMessagesOfBusy();
+
+        serveConsumers(7);
+
+        assertThat(busy.journalsLed()).isZero();
+    }
+
+    @Test
+    void aQueueOnTheWayToClientsDoesNotExcuseASlowDisk() {
+        Skew.quiet(cluster, partitions);
+        serveConsumers(40);
+        busy.reportQueueToClients();
+        busy.slowDisk(ofMillis(100));
+
+        serveConsumers(8);
+
+        assertThat(busy.condition()).isEqualTo(NodeCondition.SLOW_WRITES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"800, 2500, true", "800, 3500, false", "100, 2000, false"})
+    void aNodeThatHasLatelyWaitedLongForCpuMayBeSilentTwiceAsLong(int waitMillis, int silentMillis, boolean isSpared) {
+        cluster.runFor(ofSeconds(30));
+        busy.reportWaitsForCpu(ofMillis(waitMillis));
+        cluster.runFor(ofSeconds(1));
+        busy.reportWaitsForCpu(Duration.ZERO);
+        cluster.runFor(ofSeconds(3));
+
+        runInSlices(ofMillis(silentMillis), ofMillis(1));
+
+        assertThat(epochs().equals(firstEpochs)).isEqualTo(isSpared);
+    }
+
+    @Test
+    void theLastNodeToAnswerAfterAStallOfMostIsNotFenced() {
+        var most = cluster.network().hold(sent -> sent.message() instanceof ToController && sent.from() != busy.id());
+        var last = cluster.network().hold(sent -> sent.message() instanceof ToController && sent.from() == busy.id());
+        cluster.runFor(ofSeconds(2));
+
+        most.deliver();
+        cluster.runFor(ofMillis(300));
+        last.deliver();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {120, 600})
     void aNodeThatIsOnlyShortOfCpuKeepsItsJournals(int waitMillis) {
@@ -131,6 +228,21 @@ class SaturationTest {
                 .toList();
         producers.forEach(producer -> IntStream.range(0, 4).forEach(_ -> producer.offer("x".repeat(30_000))));
         return producers;
+    }
+
+    private SimulatedPartition ledByBusy() {
+        return partitions.stream().filter(one -> one.leader() == busy).findFirst().orElseThrow();
+    }
+
+    private SimulatedNetwork.Hold holdLargeMessagesOfBusy() {
+        return cluster.network().hold(sent -> sent.from() == busy.id() && sent.message().lane() != Lane.CONTROL);
+    }
+
+    private void serveConsumers(int seconds) {
+        for (int step = 0; step < 5 * seconds; step++) {
+            busy.reportSentToClients(2 << 20);
+            cluster.runFor(ofMillis(200));
+        }
     }
 
     private void runInSlices(Duration pause, Duration length) {
