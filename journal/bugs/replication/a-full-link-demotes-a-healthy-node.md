@@ -35,7 +35,7 @@ A recorded check on saturated cores had seen the same verdict, `broken_links`, r
 **Cost.** Two fields of `Vitals`, from cluster version 2. Each tick reads one file of the kernel's, and asks about up to three sockets for each peer.
 Two stalled journals can hold up other journals' large batches for 2.3 s. A node that a neighbour starves keeps its journals, and its tenants stay slow.
 
-**Left.** Consumers' connections aren't watched, so their load is excused only if it rose quickly. A node that stays late on a full link still hands over the hot journals that have no fragile writers.
+**Left** at the time were consumers whose load rose slowly, and late nodes' hot journals. [Both are fixed](consumers-fill-a-link.md).
 Under lasting saturation, the slowest writes waited about 50 s where a fair share would have given 8, and we didn't find out why.
 
 **Tests.** `SaturationTest`, `SendBacklogTest`, `InFlightWindowTest.largeBatches…`, `LargeStartTest.aNodeIsNotDemoted…`.
