@@ -222,7 +222,7 @@ public final class JournalLeader {
     }
 
     /** Whether its own replies to consumers may be why members are silent, since the controller still hears them all. */
-    public boolean mayBeCrowdedOut() {
+    public boolean mayBeHeldUpByReplies() {
         return node.hearsController() && canCommit() && node.areRepliesQueued();
     }
 

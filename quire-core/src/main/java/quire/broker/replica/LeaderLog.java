@@ -56,7 +56,7 @@ public final class LeaderLog implements ControlLog {
 
     private long committedMark;
     private int ticksWithoutProgress;
-    private boolean wasCrowdedOut;
+    private boolean wasHeldUpByReplies;
     private int ticksWithoutCommit;
     private int successor = JournalRow.NOBODY;
     private boolean isPreparingHandover;
@@ -115,7 +115,7 @@ public final class LeaderLog implements ControlLog {
 
     /** Its followers don't even answer, so another node may be the leader by now, and clients should look for it. */
     public boolean isCutOff() {
-        return ticksWithoutProgress > (wasCrowdedOut ? CROWDED_TICKS : STUCK_TICKS);
+        return ticksWithoutProgress > (wasHeldUpByReplies ? CROWDED_TICKS : STUCK_TICKS);
     }
 
     @Override
@@ -255,7 +255,7 @@ public final class LeaderLog implements ControlLog {
             leader.requestConfirmation();
         }
         if (ticksWithoutProgress == STUCK_TICKS) {
-            wasCrowdedOut = leader.mayBeCrowdedOut();
+            wasHeldUpByReplies = leader.mayBeHeldUpByReplies();
         }
         if (isCutOff()) {
             refuseWaiters(Outcome.TIMED_OUT);

@@ -1,5 +1,6 @@
 package quire.quorum.ratis;
 
+import quire.quorum.transport.ElectionTimeout;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -63,8 +64,8 @@ public final class RatisSettings {
         RaftServerConfigKeys.setStorageDir(p, List.of(config.directory().toFile()));
 
         // These only have to catch silence. Succession handles a leader whose process has gone.
-        Rpc.setTimeoutMin(p, millis(700));
-        Rpc.setTimeoutMax(p, millis(1000));
+        Rpc.setTimeoutMin(p, millis(ElectionTimeout.MIN_MILLIS));
+        Rpc.setTimeoutMax(p, millis(ElectionTimeout.MAX_MILLIS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1000));
         // By default, a process that was paused for a minute shuts its voter down.
         RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.ONE_DAY.multiply(365));

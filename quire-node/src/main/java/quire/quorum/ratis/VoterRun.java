@@ -1,5 +1,6 @@
 package quire.quorum.ratis;
 
+import quire.quorum.transport.ElectionTimeout;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +59,7 @@ public final class VoterRun implements AutoCloseable {
     private final Map<Integer, VoterPoller> surveyors;
     private final VoterScrub scrub;
     private volatile VoterReport lastReport;
+    private final ElectionTimeout timeout = new ElectionTimeout();
     private final ElectionWatchdog watchdog = new ElectionWatchdog(System.nanoTime());
 
     /** @param onNews runs when {@link #tend} may have something to do */
@@ -73,7 +75,7 @@ public final class VoterRun implements AutoCloseable {
         nodeId = config.nodeId();
         scrub = new VoterScrub(config.directory(), config.scrubInterval());
         this.keeper = keeper;
-        outbound = new OutboundRpc(config, links, keeper);
+        outbound = new OutboundRpc(config, links, keeper, timeout);
         machine = new ListenerMachine(listener, config.directory(), keeper, trouble);
         surveyors = config.others().stream()
                 .collect(Collectors.toMap(QuorumConfig.Voter::id, voter -> new VoterPoller(voter.id(), links, keeper)));
@@ -86,7 +88,8 @@ public final class VoterRun implements AutoCloseable {
             throw e;
         }
         log = new LocalLog(division);
-        inbound = new InboundRpc(division, keeper, trouble);
+        inbound = new InboundRpc(division, keeper, trouble, timeout);
+ timeout.govern(division);
         lastReport = report();
         for (VoterPoller surveyor : surveyors.values()) {
             surveyor.start(() -> {
@@ -163,6 +166,9 @@ public final class VoterRun implements AutoCloseable {
             own = report();
         }
         lastReport = own;
+        if (livingLeader() != VoterReport.NO_LEADER && own.logEnd().term() == division.getInfo().getCurrentTerm()) {
+            timeout.onLeaderKnown();
+        }
         if (CandidateChooser.shouldStand(own, keeper.survey())) {
             stand(own);
         }
@@ -192,6 +198,7 @@ public final class VoterRun implements AutoCloseable {
         if (!division.getInfo().isFollower() || own.logEnd().term() != term) {
             return;
         }
+        timeout.beginElection();
         RaftPeerId leader = division.getInfo().getLeaderId();
         server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()

@@ -1,5 +1,6 @@
 package quire.quorum.transport;
 
+import org.apache.ratis.util.Timestamp;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -39,10 +40,12 @@ public final class InboundRpc {
     private final LocalLog log;
     private final VoteGateDriver keeper;
     private final FailureListener trouble;
+    private final ElectionTimeout timeout;
     private CompletableFuture<?> lastAppend = WatchedFuture.completedFuture(null);
     private boolean closed;
 
-    public InboundRpc(RaftServer.Division division, VoteGateDriver keeper, FailureListener trouble) {
+    public InboundRpc(RaftServer.Division division, VoteGateDriver keeper, FailureListener trouble, ElectionTimeout timeout) {
+this.timeout = timeout;
         this.server = division.getRaftServer();
         this.log = new LocalLog(division);
         this.keeper = keeper;
@@ -88,6 +91,9 @@ public final class InboundRpc {
         if (!gate.mayVoteFor(OutboundRpc.termSought(request), candidate)) {
             return OutboundRpc.denial(request, gate.termFloor());
         }
+        if (!request.getPreVote()) {
+ timeout.beginElection();
+}
         // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that. Shown no log
         // at all, it says no, yet still learns the candidate's term.
         RequestVoteRequestProto shown = candidate.reaches(log.end())
@@ -126,8 +132,13 @@ public final class InboundRpc {
             trouble.diverged();
             throw new IOException("The leader's log contradicts entries committed here");
         }
+        boolean hasNewEntries = request.getEntriesCount() > 0 && request.getEntriesList().getLast().getIndex() > log.end().index();
         var appended = ((RaftServerAsynchronousProtocol) log.division()).appendEntriesAsync(request);
         lastAppend = appended;
+        if (hasNewEntries) {
+            Timestamp began = Timestamp.currentTime();
+            var _ = appended.thenRun(() -> timeout.onFlush(began.elapsedTimeMs()));
+        }
         return appended.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
     }
 

@@ -1,5 +1,6 @@
 package quire.quorum.transport;
 
+import org.apache.ratis.util.Timestamp;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -31,11 +32,13 @@ public final class OutboundRpc implements RaftServerRpc {
     private final QuorumConfig config;
     private final VoterLinks links;
     private final VoteGateDriver keeper;
+    private final ElectionTimeout timeout;
     private final AtomicLong votesSought = new AtomicLong();
     private long electionTerm;
     private ReplyStamps.Round election;
 
-    public OutboundRpc(QuorumConfig config, VoterLinks links, VoteGateDriver keeper) {
+    public OutboundRpc(QuorumConfig config, VoterLinks links, VoteGateDriver keeper, ElectionTimeout timeout) {
+this.timeout = timeout;
         this.config = config;
         this.links = links;
         this.keeper = keeper;
@@ -61,8 +64,12 @@ public final class OutboundRpc implements RaftServerRpc {
 
     /** Returns an ANSWER or BUSY. */
     public QuorumFrame call(QuorumFrame.Kind kind, RaftRpcRequestProto header, MessageLite request) throws IOException {
+        return call(kind, header, request, 0);
+    }
+
+    private QuorumFrame call(QuorumFrame.Kind kind, RaftRpcRequestProto header, MessageLite request, int diskMillis) throws IOException {
         int voter = RatisSettings.voterId(RaftPeerId.valueOf(header.getReplyId()));
-        QuorumFrame reply = links.call(keeper.request(kind, voter, request.toByteArray()));
+        QuorumFrame reply = links.call(keeper.request(kind, voter, request.toByteArray()), diskMillis);
         if (reply.kind() == QuorumFrame.Kind.REFUSED) {
             throw new IOException("Controller " + voter + " is not ready");
         }
@@ -79,8 +86,14 @@ public final class OutboundRpc implements RaftServerRpc {
         }
         keeper.termMark().cover(request.getCandidateTerm());
         ReplyStamps.Round round = request.getPreVote() ? null : roundFor(request.getCandidateTerm());
-        QuorumFrame reply = call(QuorumFrame.Kind.VOTE, request.getServerRequest(), request);
+        Timestamp asked = Timestamp.currentTime();
+        QuorumFrame reply = call(QuorumFrame.Kind.VOTE, request.getServerRequest(), request, request.getPreVote() ? 0 : ElectionTimeout.LONGEST_EXTRA_MILLIS);
         RequestVoteReplyProto vote = RequestVoteReplyProto.parseFrom(reply.body());
+        if (!request.getPreVote()) {
+            timeout.onVoteReceived(asked.elapsedTimeMs());
+        } else if (vote.getServerReply().getSuccess()) {
+            timeout.beginElection();
+        }
         return round == null || round.counts(reply.from(), reply.token()) ? vote : denial(request, vote.getTerm());
     }
 

@@ -59,18 +59,27 @@ public final class VoterLinks implements AutoCloseable {
 
     /** Blocks for a bounded time. The request may arrive twice. */
     public QuorumFrame call(QuorumFrame request) throws IOException {
+        return call(request, 0);
+    }
+
+    /** @param diskMillis for how much longer than usual the other voter's disk may hold the answer up */
+    QuorumFrame call(QuorumFrame request, int diskMillis) throws IOException {
         Optional<Voter> voter =
                 seated.stream().filter(other -> other.id() == request.to()).findAny();
         if (voter.isEmpty() || (isAside && request.kind() != QuorumFrame.Kind.SURVEY)) {
             throw new IOException("No link to controller " + request.to());
         }
-        QuorumFrame reply = call(voter.get(), request);
+        QuorumFrame reply = call(voter.get(), request, diskMillis);
         onReply.accept(voter.get(), reply);
         return reply;
     }
 
     /** The same for any node. */
     public QuorumFrame call(Voter node, QuorumFrame request) throws IOException {
+        return call(node, request, 0);
+    }
+
+    private QuorumFrame call(Voter node, QuorumFrame request, int diskMillis) throws IOException {
         if (deadlines.isShutdown() || node.host().isEmpty()) {
             throw new IOException("No link to controller " + request.to());
         }
@@ -78,7 +87,7 @@ public final class VoterLinks implements AutoCloseable {
         QuorumConnection reused = link.idle().pollFirst();
         if (reused != null) {
             try {
-                return exchange(link, reused, request);
+                return exchange(link, reused, request, diskMillis);
             } catch (IOException e) {
                 boolean timedOut = reused.isClosed();
                 reused.close();
@@ -90,17 +99,17 @@ public final class VoterLinks implements AutoCloseable {
         }
         QuorumConnection fresh = connect(link.voter());
         try {
-            return exchange(link, fresh, request);
+            return exchange(link, fresh, request, diskMillis);
         } catch (IOException e) {
             fresh.close();
             throw e;
         }
     }
 
-    private QuorumFrame exchange(Link link, QuorumConnection connection, QuorumFrame request) throws IOException {
+    private QuorumFrame exchange(Link link, QuorumConnection connection, QuorumFrame request, int diskMillis) throws IOException {
         ScheduledFuture<?> deadline;
         try {
-            long millis = SMALL_CALL_MILLIS + request.body().length / BYTES_PER_MILLI;
+            long millis = SMALL_CALL_MILLIS + diskMillis + request.body().length / BYTES_PER_MILLI;
             deadline = deadlines.schedule(connection::close, millis, TimeUnit.MILLISECONDS);
         } catch (RejectedExecutionException e) {
             throw new IOException("The quorum is closed", e);

@@ -41,7 +41,7 @@ class OutboundRpcTest {
         try (QuorumPort port = new QuorumPort(voters.config(2, OptionalLong.empty()), _ -> List.of());
                 VoterLinks links = new VoterLinks(config, (_, _) -> {})) {
             port.serve(grantingEveryVote(second));
-            OutboundRpc outbound = new OutboundRpc(config, links, candidate);
+            OutboundRpc outbound = new OutboundRpc(config, links, candidate, new ElectionTimeout());
             assertThat(winsSecondsVote(outbound, 1)).isTrue();
 
             second.surveyedBy(3, 12345);

@@ -26,9 +26,6 @@ class SlowDisksTest {
     private static final Duration FLUSH = Duration.ofMillis(1100);
 
     @Test
-    @ExpectedToFail(
-            value = "The controllers elect nobody while flushes are this slow",
-            withExceptions = TimeoutException.class)
     void writesResumeWithinTwentySecondsOfTheActiveControllersDeath(@TempDir Path home) throws Exception {
         assumeTrue(Equipment.available(false).contains(Equipment.FLUSH_HOOK), Equipment.FLUSH_HOOK.requirement);
         TestCluster cluster = TestCluster.ofNodes(3).javaOptions("-Xmx256m");

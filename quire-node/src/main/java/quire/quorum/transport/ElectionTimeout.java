@@ -1,0 +1,94 @@
+package quire.quorum.transport;
+
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import java.util.function.BiConsumer;
+import java.lang.reflect.Field;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.util.TimeDuration;
+import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lengthens one election by the time that its flushes take. Ratis's timeout is fixed, and it would give up every election before
+ * the votes were on disk. The timeout is short again once there is a leader, so its loss is noticed as soon as ever.
+ */
+public final class ElectionTimeout {
+    public static final long MIN_MILLIS = 700;
+    public static final long MAX_MILLIS = 1000;
+
+    /** The most that is added. A candidate that is silent for 10 s is taken to be stuck. */
+    static final int LONGEST_EXTRA_MILLIS = 7000;
+
+    /** The candidate's mark of its term, and the voter's term, vote and mark. */
+    private static final int FLUSHES_PER_VOTE = 4;
+
+    private RaftServer.@Nullable Division ratis;
+    private long flushMillis;
+    private boolean isElecting;
+    private @Nullable Timestamp shortened;
+
+    public synchronized void govern(RaftServer.Division division) {
+        ratis = division;
+    }
+
+    synchronized void onFlush(long millis) {
+        flushMillis = millis;
+    }
+
+    /** The slow disk may be the other voter's alone. A vote that comes after the election says only that its voter was paused. */
+    synchronized void onVoteReceived(long millis) {
+        if (isElecting) {
+            flushMillis = Math.max(flushMillis, 2 * millis / FLUSHES_PER_VOTE);
+beginElection();
+        }
+    }
+
+    /** Before a vote that must be flushed is asked for, or given. */
+    public synchronized void beginElection() {
+        isElecting = true;
+        long extraMillis = Math.min(FLUSHES_PER_VOTE * flushMillis, LONGEST_EXTRA_MILLIS);
+        if (extraMillis > MIN_MILLIS && ratis instanceof RaftServer.Division present) {
+            shortened = null;
+setMax(Math.max(present.properties().maxRpcTimeoutMs(), MAX_MILLIS + extraMillis));
+setMin(MIN_MILLIS + extraMillis);
+        }
+    }
+
+    /** Several times a second, while there is one. The upper bound comes down later, since Ratis reads the two one after the other. */
+    public synchronized void onLeaderKnown() {
+        if (isElecting) {
+            isElecting = false;
+            setMin(MIN_MILLIS);
+            shortened = Timestamp.currentTime();
+        } else if (shortened != null && shortened.elapsedTimeMs() > MIN_MILLIS) {
+            shortened = null;
+            setMax(MAX_MILLIS);
+        }
+    }
+
+    private void setMin(long millis) {
+        set(Rpc::setFirstElectionTimeoutMin, "rpcTimeoutMin", millis);
+    }
+
+    private void setMax(long millis) {
+        set(Rpc::setFirstElectionTimeoutMax, "rpcTimeoutMax", millis);
+    }
+
+    /** Only the first election's has a setter, and a new server would have to pass the gate again, which takes the voter that is missing. */
+    private synchronized void set(BiConsumer<RaftProperties, TimeDuration> ofFirstElection, String name, long millis) {
+        if (ratis == null) {
+            return;
+        }
+        TimeDuration timeout = TimeDuration.ONE_MILLISECOND.multiply(millis);
+ ofFirstElection.accept(ratis.getRaftServer().getProperties(), timeout);
+        try {
+            Field field = ratis.properties().getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            field.set(ratis.properties(), timeout);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This version of Ratis keeps its timeouts elsewhere", e);
+        }
+    }
+}
