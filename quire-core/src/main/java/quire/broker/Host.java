@@ -66,8 +66,6 @@ public interface Host extends Network {
     /** Rises by what the front end sends. */
     long bytesSentToClients();
 
-
-
     Build build();
 
     /** The highest that {@link #saveClusterVersion} was given on this disk, or 0. */

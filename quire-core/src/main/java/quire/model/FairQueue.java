@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,11 @@ public final class FairQueue<T> {
             }
         }
         return null;
+    }
+
+    public void forEach(Consumer<T> action) {
+        byTurn.forEach(line ->
+                line.bySender.values().forEach(items -> items.forEach(item -> action.accept(item.value()))));
     }
 
     /** Removes some of every tenant's work. Each sender's is tested, and returned, in order. */

@@ -21,6 +21,7 @@ import quire.protocol.NodeReport.Delay;
  * @param fullLinks the nodes to which it has more to send than gets through, though much does
  * @param cpuWaitMicros the longest that want of CPU has lately held up its engine between two ticks
  * @param areRepliesQueued whether it sends clients much, and that has lately met a queue in the network
+ * @param flushedBytes rises with each flush; 0 if it isn't told
  */
 public record Vitals(
         List<Echoes> echoes,
@@ -33,8 +34,8 @@ public record Vitals(
         boolean isWarmingUp,
         @Since(2) List<Integer> fullLinks,
         @Since(2) long cpuWaitMicros,
- @Since(2) boolean areRepliesQueued) {
-
+        @Since(2) boolean areRepliesQueued,
+        @Since(2) long flushedBytes) {
 
     /**
      * @param micros their round trips, in all
@@ -65,7 +66,9 @@ public record Vitals(
                 .int64(carriedBytes)
                 .bool(isWarmingUp)
                 .list(fullLinks, (item, o) -> o.int32(item))
-                .int64(cpuWaitMicros).bool(areRepliesQueued);
+                .int64(cpuWaitMicros)
+                .bool(areRepliesQueued)
+                .int64(flushedBytes);
     }
 
     static Vitals read(ByteReader in) {
@@ -78,6 +81,9 @@ public record Vitals(
                 in.list(each -> each.constant(NodeCondition.values())),
                 in.int64(),
                 in.bool(),
-                in.list(ByteReader::int32), in.int64(), in.bool());
+                in.list(ByteReader::int32),
+                in.int64(),
+                in.bool(),
+                in.int64());
     }
 }

@@ -226,6 +226,13 @@ public final class JournalLeader {
         return node.hearsController() && canCommit() && node.areRepliesQueued();
     }
 
+    /** False of a node that has no replica. */
+    public boolean isDiskFullOn(int replica) {
+        return replica == own.member.node()
+                ? node.isDiskFull()
+                : feeds.get(replica) instanceof FollowerFeed feed && feed.progress.isDiskFull();
+    }
+
     public boolean hasFlushed(int follower, long end) {
         return feeds.get(follower) instanceof FollowerFeed feed && feed.progress.flushedEnd >= end;
     }

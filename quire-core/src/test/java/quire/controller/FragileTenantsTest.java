@@ -1,6 +1,5 @@
 package quire.controller;
 
-import quire.model.metadata.JournalRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.controller.BalancingTest.TRAFFIC;
 import static quire.controller.BalancingTest.hotSet;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.controller.placement.PoolLayout;
+import quire.model.metadata.JournalRow;
 
 /** Balancing at full size, when some tenants' partitions must keep their leaders. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -158,7 +158,8 @@ final class ModelTraffic {
             // Nodes are made busier by more bytes.
             double rate = held[node] * mean * JournalRow.COPIES * utilisation / USUAL_UTILISATION
                     + 3 * led[node] * mean
-                    + (replaying.contains(node) ? 1e8 : 0) + (filledByClients.contains(node) ? 1e10 : 0);
+                    + (replaying.contains(node) ? 1e8 : 0)
+                    + (filledByClients.contains(node) ? 1e10 : 0);
             carriedBytes.merge(node, (long) (rate / Ticks.PER_SECOND), Long::sum);
         }
         leaders.values().forEach(leader -> leader.meter().tick());
@@ -213,7 +214,18 @@ final class ModelTraffic {
         List<Delay> races = Objects.requireNonNullElse(quietRaces.remove(node), List.of());
         long queueMicros = filledByClients.contains(node) ? 50_000 : 0;
         return new Vitals(
-                queueMicros == 0 ? List.of() : List.of(new Vitals.Echoes(node + 1, 1, queueMicros, 0)), races, List.of(), 0, 0, List.of(), carriedBytes.getOrDefault(node, 0L), false, List.of(), 0, queueMicros > 0);
+                queueMicros == 0 ? List.of() : List.of(new Vitals.Echoes(node + 1, 1, queueMicros, 0)),
+                races,
+                List.of(),
+                0,
+                0,
+                List.of(),
+                carriedBytes.getOrDefault(node, 0L),
+                false,
+                List.of(),
+                0,
+                queueMicros > 0,
+                0);
     }
 
     private void race(JournalRow row, double[] delays, List<Delay> races) {

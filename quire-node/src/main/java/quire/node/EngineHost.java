@@ -1,6 +1,5 @@
 package quire.node;
 
-import quire.kafka.KafkaServer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +23,7 @@ import quire.broker.engine.Engine;
 import quire.controller.Controller;
 import quire.feature.tiering.bucket.BucketService;
 import quire.kafka.KafkaConfig;
+import quire.kafka.KafkaServer;
 import quire.kafka.batch.KafkaBatchFormat;
 import quire.model.Message;
 import quire.model.Ticks;
@@ -169,8 +168,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         return fuse.guard(pool);
     }
 
-    void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, KafkaServer server)
-            throws IOException {
+    void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, KafkaServer server) throws IOException {
         frontEnd = server;
         faults = frontEndFaults;
         voter = localVoter;

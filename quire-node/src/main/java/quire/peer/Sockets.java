@@ -1,6 +1,5 @@
 package quire.peer;
 
-import quire.pacing.TcpInfo;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -19,7 +18,6 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,6 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
+import quire.pacing.TcpInfo;
 import quire.pacing.Transport;
 import quire.security.Tls;
 import quire.security.admission.GuardedPort;

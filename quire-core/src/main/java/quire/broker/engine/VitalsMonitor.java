@@ -125,6 +125,7 @@ final class VitalsMonitor implements NodeService {
                                 .toList()
                         : List.of(),
                 tellsOfOverload ? host.cpuWaitMicros() : 0,
- tellsOfOverload && host.areRepliesQueued());
+                tellsOfOverload && host.areRepliesQueued(),
+                tellsOfOverload ? loggedBytes : 0);
     }
 }

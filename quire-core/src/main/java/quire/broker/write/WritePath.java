@@ -28,6 +28,7 @@ public final class WritePath {
     private final ClusterState cluster;
     private final Catalog catalog;
     private final SpaceAdmission spaceAdmission;
+    private final WaitForRoom waitForRoom;
     private final InFlightWrites inFlight;
     private final OutOfSequenceWrites outOfSequence;
     private final TransactionalWrites transactional;
@@ -45,6 +46,7 @@ public final class WritePath {
             Sequencer sequencer,
             ClusterState cluster,
             SpaceAdmission spaceAdmission,
+            WaitForRoom waitForRoom,
             InFlightWrites inFlight,
             OutOfSequenceWrites outOfSequence,
             TransactionalWrites transactional,
@@ -58,6 +60,7 @@ public final class WritePath {
         this.cluster = cluster;
         this.catalog = cluster.catalog();
         this.spaceAdmission = spaceAdmission;
+        this.waitForRoom = waitForRoom;
         this.inFlight = inFlight;
         this.outOfSequence = outOfSequence;
         this.transactional = transactional;
@@ -115,7 +118,7 @@ public final class WritePath {
     }
 
     private boolean isHeldBack(ProducedBatch write) {
-        return spaceAdmission.holdsBack(write, archiveBytes(write));
+        return waitForRoom.holdsBack(write) || spaceAdmission.holdsBack(write, archiveBytes(write));
     }
 
     private long archiveBytes(ProducedBatch write) {
@@ -200,9 +203,7 @@ public final class WritePath {
                     .thenAccept(isCurrent ->
                             refuseOnceConfirmed(write, () -> isCurrent ? reconsider(write) : Outcome.UNAVAILABLE));
         } else if (space != Outcome.OK) {
-            if (spaceAdmission.isCrowdedOut(write, log.leader().headroom())) {
-                parts.onCrowdedOut(write.route());
-            }
+            waitForRoom.requestMoveIfCrowdedOut(write);
             write.refuse(space, telemetry);
         } else if (verdict instanceof Sequencer.Fresh(long baseOffset)) {
             append(write, baseOffset, sender);
@@ -266,6 +267,9 @@ public final class WritePath {
 
     public void tick() {
         spaceAdmission.observe(log.headroom());
+        if (waitForRoom.review()) {
+            waiting.forEach(waitForRoom::requestMoveIfCrowdedOut);
+        }
         long nowNanos = nanos.getAsLong();
         Predicate<ProducedBatch> isOverdue = write -> cannotOutwaitJournal(write) || write.hasTimedOut(nowNanos);
         if (log.isStuck()) {

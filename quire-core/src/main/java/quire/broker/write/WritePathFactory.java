@@ -59,6 +59,7 @@ public final class WritePathFactory {
                 sequencer,
                 cluster,
                 space,
+                new WaitForRoom(journal, log, space, host::elapsedNanos),
                 inFlightWrites(journal, view),
                 new OutOfSequenceWrites(view, archives, searches, telemetry),
                 new TransactionalWrites(gate, sequencer, telemetry),

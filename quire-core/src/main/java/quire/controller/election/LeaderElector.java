@@ -137,9 +137,11 @@ public final class LeaderElector {
     private void deposeIfItHoldsUpCommits(Member leader, JournalRow row, PendingCommit pending) {
         Topology topology = pending.topology();
         NodeCondition condition = topology.conditionOf(leader.node());
-        // No quiet tenant waits for such a journal, and its own writers may be all that makes the node slow.
-        boolean isSpared =
-                condition == NodeCondition.SLOW_WRITES && row.kind() == JournalKind.HOT && load.isPinned(row);
+        // No quiet tenant waits for such a journal, and shedding its other load may be all that the node needs.
+        boolean isSpared = condition == NodeCondition.SLOW_WRITES
+                && row.kind() == JournalKind.HOT
+                && load.isPinned(row)
+                && !load.staysSlow(leader.node());
         if (condition.holdsUpCommits()
                 && !isSpared
                 && topology.inSyncNodes(row).stream().anyMatch(id -> topology.isFitter(id, leader.node()))) {

@@ -16,4 +16,7 @@ public interface LeadershipLoad {
 
     /** Whether the journal has writers that a change of leader may harm. */
     boolean isPinned(JournalRow journal);
+
+    /** Whether the node is still demoted though it has had time to shed all the load that may leave it. */
+    boolean staysSlow(int node);
 }

@@ -1,6 +1,5 @@
 package quire.controller.health;
 
-import quire.model.Ticks;
 import static quire.model.metadata.NodeCondition.BROKEN_LINKS;
 import static quire.model.metadata.NodeCondition.HEALTHY;
 import static quire.model.metadata.NodeCondition.STALLED_DISK;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import quire.model.Ticks;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
@@ -70,12 +70,17 @@ public final class HealthTable {
 
     public void report(NodeInfo node, NodeReport report, Vitals vitals) {
         if (node.isRunning()) {
-            readings.add(node.id(), report, vitals);
+            readings.add(node.id(), report, vitals, nanos.getAsLong());
             latenesses.computeIfAbsent(node.id(), id -> new Lateness(id, report.relief()));
             // The answer may be waiting behind the peer's own entries.
             vitals.stalledPeers().stream()
                     .filter(peer -> !fullLinks.include(node.id(), peer))
-                    .forEach(peer -> stalls.addOnceItHasLasted(node.id(), peer, readings.isFilledByClients(node.id()) || readings.isFilledByClients(peer) ? CROWDED_TICKS : 0));
+                    .forEach(peer -> stalls.addOnceItHasLasted(
+                            node.id(),
+                            peer,
+                            readings.isFilledByClients(node.id()) || readings.isFilledByClients(peer)
+                                    ? CROWDED_TICKS
+                                    : 0));
             chartOf(node).noteLoad(vitals.carriedBytes());
             for (int peer : vitals.fullLinks()) {
                 fullLinks.add(node.id(), peer);
@@ -104,6 +109,10 @@ public final class HealthTable {
                 && lateness.isAtFault;
     }
 
+    public boolean hasLongBeenDemoted(int node) {
+        return charts.get(node) instanceof NodeChart chart && chart.hasLongBeenDemoted();
+    }
+
     /** @param topology as committed */
     public void tick(Topology topology) {
         stalls.tick();
@@ -116,7 +125,7 @@ public final class HealthTable {
             if (wasPaused
                     || !node.isRunning()
                     || !answersForItsLinks.test(node)
-                    || readings.cpuWaitMicros(node.id()) > PAUSE_MICROS ) {
+                    || readings.cpuWaitMicros(node.id()) > PAUSE_MICROS) {
                 stalls.excuse(node.id());
             }
             if (stallOf(node, topology) != HEALTHY) {

@@ -19,6 +19,7 @@ final class NodeChart {
     private static final int FIRST_STAY_SECONDS = 5;
     private static final int LONGEST_STAY_SECONDS = 320;
     private static final int RELAPSE_SECONDS = 60;
+    private static final int SHEDDING_SECONDS = 20;
     private static final int SETBACK_SECONDS = 3;
     private static final int RECENT_SECONDS = 4;
 
@@ -39,6 +40,7 @@ final class NodeChart {
     private NodeCondition condition;
     private int staySeconds = FIRST_STAY_SECONDS;
     private double wellSeconds;
+    private double demotedSeconds;
     private double secondsSinceReturn = RELAPSE_SECONDS;
     private double secondsSinceFullLink = LATELY_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
@@ -121,6 +123,7 @@ final class NodeChart {
             wellSeconds = condition == HEALTHY ? 0 : Math.max(0, wellSeconds - SETBACK_SECONDS);
         }
         secondsSinceReturn += seconds;
+        demotedSeconds = condition == HEALTHY ? 0 : demotedSeconds + seconds;
     }
 
     boolean hasMoreLoadThanItHasBorne() {
@@ -129,6 +132,10 @@ final class NodeChart {
 
     boolean wasLatelyOnFullLink() {
         return secondsSinceFullLink < LATELY_SECONDS;
+    }
+
+    boolean hasLongBeenDemoted() {
+        return demotedSeconds >= SHEDDING_SECONDS && !isRecovering();
     }
 
     void forget() {

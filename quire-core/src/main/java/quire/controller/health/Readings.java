@@ -1,15 +1,15 @@
 package quire.controller.health;
 
-import java.util.Set;
-import java.util.HashSet;
 import static quire.model.metadata.NodeCondition.SLOW_ANSWERS;
 import static quire.model.metadata.NodeCondition.SLOW_READS;
 import static quire.model.metadata.NodeCondition.SLOW_WRITES;
 
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -52,7 +52,6 @@ final class Readings {
     /** A node that says it keeps freezing has watched that for over a second already, and needs no comparison. */
     private static final double FROZEN_SIGN = 2;
 
-
     private static final int LEAST_SAMPLES = 3;
 
     private final Map<Integer, Delay> acknowledgements = new HashMap<>();
@@ -62,10 +61,12 @@ final class Readings {
     private final Map<Integer, Long> flushAges = new HashMap<>();
     private final Map<Integer, Double> longestFlushes = new HashMap<>();
     private final Map<Integer, Double> longestEchoes = new HashMap<>();
+    private final Map<Integer, DiskActivity> disks = new HashMap<>();
     private final Set<Integer> filledByClients = new HashSet<>();
     private final Map<Integer, Vitals> latest = new HashMap<>();
 
-    void add(int node, NodeReport report, Vitals vitals) {
+    void add(int node, NodeReport report, Vitals vitals, long nowNanos) {
+        disks.computeIfAbsent(node, _ -> new DiskActivity(nowNanos)).note(vitals, nowNanos);
         report.delays().forEach(delay -> acknowledgements.merge(delay.node(), delay, Delay::plus));
         commits.merge(node, report.commits(), Commits::plus);
         for (Echoes some : vitals.echoes()) {
@@ -88,6 +89,7 @@ final class Readings {
 
     void beginSecond(Topology topology) {
         latest.keySet().retainAll(flushAges.keySet());
+        disks.keySet().retainAll(topology.nodes().keySet());
         echoes.clear();
         writes.clear();
         acknowledgements.clear();
@@ -129,7 +131,6 @@ final class Readings {
         return latest.get(id) instanceof Vitals own ? own.cpuWaitMicros() : 0;
     }
 
-
     /** A queue that its probes meet too is at its own link, and not further on the way to its clients. */
     boolean isFilledByClients(int id) {
         return filledByClients.contains(id) && longestEchoes.getOrDefault(id, 0.0) > ANSWER_MARGIN_MICROS;
@@ -149,11 +150,19 @@ final class Readings {
     boolean hasStalledDisk(int id, Topology topology) {
         return latest.get(id) instanceof Vitals own
                 && own.flushAgeMicros() > STALL_MARGIN_MICROS
+                && othersFlushes(id, topology).findAny().isPresent()
                 && own.flushAgeMicros() - STALL_MARGIN_MICROS > FAR_WORSE * quantile(othersFlushes(id, topology), 0.5);
     }
 
+    /** Of the disks that have been in use since this one's flush began. */
     private DoubleStream othersFlushes(int id, Topology topology) {
-        return others(longestFlushes, id, topology).mapToDouble(micros -> micros);
+        return longestFlushes.entrySet().stream()
+                .filter(other -> other.getKey() != id
+                        && isWitness(other.getKey(), topology)
+                        && disks.get(other.getKey()) instanceof DiskActivity theirs
+                        && disks.get(id) instanceof DiskActivity own
+                        && theirs.wasUsedDuringFlushOf(own))
+                .mapToDouble(Map.Entry::getValue);
     }
 
     /** From -1, clearly well, to 1, clearly ill, for each condition of which this second says anything. */
@@ -189,7 +198,9 @@ final class Readings {
         }
         // Against the worst, since most disks may be idle. No flush under way is no sign of health.
         double stuckFlush = scale.sign(
-                flushAges.getOrDefault(id, 0L), quantile(othersFlushes(id, topology), 1), FLUSH_AGE_MARGIN_MICROS);
+                flushAges.getOrDefault(id, 0L),
+                quantile(others(longestFlushes, id, topology).mapToDouble(micros -> micros), 1),
+                FLUSH_AGE_MARGIN_MICROS);
         if (stuckFlush > 0) {
             signs.merge(SLOW_WRITES, stuckFlush, Math::max);
             // Its followers store the same bytes far sooner, so its own writers are not the cause.

@@ -31,7 +31,8 @@ final class TroubledLinks {
     }
 
     void addOnceItHasLasted(int node, int peer, int ticks) {
-        Spell spell = spells.merge(NodePair.between(node, peer), new Spell(tick, tick), (was, _) -> new Spell(was.firstTick(), tick));
+        Spell spell = spells.merge(
+                NodePair.between(node, peer), new Spell(tick, tick), (was, _) -> new Spell(was.firstTick(), tick));
         if (tick - spell.firstTick() >= ticks) {
             add(node, peer);
         }

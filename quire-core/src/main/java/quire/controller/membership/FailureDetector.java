@@ -1,6 +1,5 @@
 package quire.controller.membership;
 
-import quire.protocol.Vitals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.NodeInfo.Liveness;
 import quire.model.metadata.Topology;
+import quire.protocol.Vitals;
 
 /** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
 public final class FailureDetector {

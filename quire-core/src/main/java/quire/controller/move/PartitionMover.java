@@ -75,10 +75,14 @@ public final class PartitionMover {
     /** Moves partitions of one journal to others that have room, each topic's together. That copies nothing. */
     public void requestRoomFor(List<Route> routes) {
         Topology topology = state.topology();
-        JournalKind kind = topology.journal(routes.getFirst().journal()).kind();
-        List<JournalRow> roomy = topology.journals().stream()
-                .filter(row -> row.kind() == kind && canReceive(row, topology))
+        JournalRow source = topology.journal(routes.getFirst().journal());
+        List<JournalRow> fit = topology.journals().stream()
+                .filter(row -> row.kind() == source.kind() && canReceive(row, topology))
                 .toList();
+        // Under the same leader, the writes that wait for the move needn't be sent again.
+        List<JournalRow> near =
+                fit.stream().filter(row -> row.leader() == source.leader()).toList();
+        List<JournalRow> roomy = near.isEmpty() ? fit : near;
         if (!roomy.isEmpty()) {
             request(routes.stream()
                     .map(route -> Move.of(

@@ -175,6 +175,11 @@ public final class MovePolicy implements BalancingPolicy {
         return state.catalog().pinsLeaderOf(journal.id());
     }
 
+    @Override
+    public boolean staysSlow(int node) {
+        return health.hasLongBeenDemoted(node);
+    }
+
     private void choosePreferredLeaders(PendingCommit pending, boolean calm, boolean mayMovePinned) {
         for (NodeInfo node : pending.nodes()) {
             if (!node.mayLead()) {
@@ -193,7 +198,8 @@ public final class MovePolicy implements BalancingPolicy {
                     id -> pending.topology().node(id) instanceof NodeInfo node
                             && detector.isTrusted(node)
                             && !mustNotTake(id, kind));
-            leaders.takeAll(row -> kind == JournalKind.HOT && health.mustGiveUpHotJournals(row.preferredLeader()) && !isPinned(row));
+            leaders.takeAll(row ->
+                    kind == JournalKind.HOT && health.mustGiveUpHotJournals(row.preferredLeader()) && !isPinned(row));
             // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
             if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
                 leaders.evenOut(node -> mayMovePinned && !onlyLate.contains(node) && !perhapsOnlyLate.contains(node));

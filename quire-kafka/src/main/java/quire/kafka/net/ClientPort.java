@@ -78,7 +78,8 @@ public final class ClientPort {
         var huge = new HugeRequests();
         group.forEach(
                 executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, dismissals, huge)));
-        replyQueues = new ReplyQueueWatch(loops.values().stream().map(loop -> loop.replySamples).toList());
+        replyQueues = new ReplyQueueWatch(
+                loops.values().stream().map(loop -> loop.replySamples).toList());
     }
 
     public List<Loop> loops() {

@@ -29,7 +29,10 @@ final class ReplyQueueWatch {
     synchronized boolean hasLatelySeenQueue(long nowNanos) {
         if (nowNanos - lookedNanos >= LOOK_NANOS) {
             lookedNanos = nowNanos;
-            long[] queues = loops.stream().flatMapToLong(loop -> loop.queues(nowNanos)).sorted().toArray();
+            long[] queues = loops.stream()
+                    .flatMapToLong(loop -> loop.queues(nowNanos))
+                    .sorted()
+                    .toArray();
             if (queues.length >= ReplySamples.SAMPLES && queues[queues.length / 2] > QUEUE_MICROS) {
                 seenNanos = nowNanos;
             }

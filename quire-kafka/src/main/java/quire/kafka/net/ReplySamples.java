@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import quire.pacing.TcpInfo;
 
 /** The connections that have had most of one loop's latest bytes. */
@@ -52,7 +51,8 @@ final class ReplySamples {
         for (Sample sample : all()) {
             sample.connection()
                     .get()
-                    .filter(info -> nowNanos - sample.nanos() < RECENT_NANOS || info.undeliveredBytes() > BYTES_PER_SAMPLE / 4)
+                    .filter(info ->
+                            nowNanos - sample.nanos() < RECENT_NANOS || info.undeliveredBytes() > BYTES_PER_SAMPLE / 4)
                     .ifPresentOrElse(info -> queues.add(info.queueMicros()), () -> drop(sample));
         }
         return queues.build();

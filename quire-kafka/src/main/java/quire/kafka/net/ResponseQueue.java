@@ -1,8 +1,5 @@
 package quire.kafka.net;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import quire.pacing.TcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,8 +7,11 @@ import io.netty.channel.ChannelOutboundBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.net.share.ReplyMemory;
+import quire.pacing.TcpInfo;
 
 /** A connection's requests in the order that they came, and their replies on the way to the socket. */
 final class ResponseQueue {

@@ -1,6 +1,5 @@
 package quire.quorum.ratis;
 
-import quire.quorum.transport.ElectionTimeout;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -22,6 +21,7 @@ import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import quire.quorum.QuorumConfig;
+import quire.quorum.transport.ElectionTimeout;
 import quire.quorum.transport.GatedRpcType;
 
 /** Builds a Ratis server that is small, patient and carried by our transport. */

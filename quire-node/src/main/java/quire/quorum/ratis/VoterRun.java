@@ -1,6 +1,5 @@
 package quire.quorum.ratis;
 
-import quire.quorum.transport.ElectionTimeout;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +36,7 @@ import quire.quorum.gate.VoterSurvey;
 import quire.quorum.gate.Voucher;
 import quire.quorum.gate.VoucherExchange;
 import quire.quorum.gate.WaitingReason;
+import quire.quorum.transport.ElectionTimeout;
 import quire.quorum.transport.InboundRpc;
 import quire.quorum.transport.OutboundRpc;
 import quire.quorum.transport.QuorumFrame;
@@ -89,7 +89,7 @@ public final class VoterRun implements AutoCloseable {
         }
         log = new LocalLog(division);
         inbound = new InboundRpc(division, keeper, trouble, timeout);
- timeout.govern(division);
+        timeout.govern(division);
         lastReport = report();
         for (VoterPoller surveyor : surveyors.values()) {
             surveyor.start(() -> {
@@ -166,7 +166,8 @@ public final class VoterRun implements AutoCloseable {
             own = report();
         }
         lastReport = own;
-        if (livingLeader() != VoterReport.NO_LEADER && own.logEnd().term() == division.getInfo().getCurrentTerm()) {
+        if (livingLeader() != VoterReport.NO_LEADER
+                && own.logEnd().term() == division.getInfo().getCurrentTerm()) {
             timeout.onLeaderKnown();
         }
         if (CandidateChooser.shouldStand(own, keeper.survey())) {

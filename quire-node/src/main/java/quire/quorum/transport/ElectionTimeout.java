@@ -1,11 +1,10 @@
 package quire.quorum.transport;
 
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
-import java.util.function.BiConsumer;
 import java.lang.reflect.Field;
-import org.apache.ratis.server.DivisionProperties;
+import java.util.function.BiConsumer;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.TimeDuration;
 import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ public final class ElectionTimeout {
     synchronized void onVoteReceived(long millis) {
         if (isElecting) {
             flushMillis = Math.max(flushMillis, 2 * millis / FLUSHES_PER_VOTE);
-beginElection();
+            beginElection();
         }
     }
 
@@ -51,8 +50,8 @@ beginElection();
         long extraMillis = Math.min(FLUSHES_PER_VOTE * flushMillis, LONGEST_EXTRA_MILLIS);
         if (extraMillis > MIN_MILLIS && ratis instanceof RaftServer.Division present) {
             shortened = null;
-setMax(Math.max(present.properties().maxRpcTimeoutMs(), MAX_MILLIS + extraMillis));
-setMin(MIN_MILLIS + extraMillis);
+            setMax(Math.max(present.properties().maxRpcTimeoutMs(), MAX_MILLIS + extraMillis));
+            setMin(MIN_MILLIS + extraMillis);
         }
     }
 
@@ -82,7 +81,7 @@ setMin(MIN_MILLIS + extraMillis);
             return;
         }
         TimeDuration timeout = TimeDuration.ONE_MILLISECOND.multiply(millis);
- ofFirstElection.accept(ratis.getRaftServer().getProperties(), timeout);
+        ofFirstElection.accept(ratis.getRaftServer().getProperties(), timeout);
         try {
             Field field = ratis.properties().getClass().getDeclaredField(name);
             field.setAccessible(true);

@@ -1,6 +1,5 @@
 package quire.quorum.transport;
 
-import org.apache.ratis.util.Timestamp;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.Timestamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.WatchedFuture;
@@ -44,8 +44,9 @@ public final class InboundRpc {
     private CompletableFuture<?> lastAppend = WatchedFuture.completedFuture(null);
     private boolean closed;
 
-    public InboundRpc(RaftServer.Division division, VoteGateDriver keeper, FailureListener trouble, ElectionTimeout timeout) {
-this.timeout = timeout;
+    public InboundRpc(
+            RaftServer.Division division, VoteGateDriver keeper, FailureListener trouble, ElectionTimeout timeout) {
+        this.timeout = timeout;
         this.server = division.getRaftServer();
         this.log = new LocalLog(division);
         this.keeper = keeper;
@@ -92,8 +93,8 @@ this.timeout = timeout;
             return OutboundRpc.denial(request, gate.termFloor());
         }
         if (!request.getPreVote()) {
- timeout.beginElection();
-}
+            timeout.beginElection();
+        }
         // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that. Shown no log
         // at all, it says no, yet still learns the candidate's term.
         RequestVoteRequestProto shown = candidate.reaches(log.end())
@@ -132,7 +133,8 @@ this.timeout = timeout;
             trouble.diverged();
             throw new IOException("The leader's log contradicts entries committed here");
         }
-        boolean hasNewEntries = request.getEntriesCount() > 0 && request.getEntriesList().getLast().getIndex() > log.end().index();
+        boolean hasNewEntries = request.getEntriesCount() > 0
+                && request.getEntriesList().getLast().getIndex() > log.end().index();
         var appended = ((RaftServerAsynchronousProtocol) log.division()).appendEntriesAsync(request);
         lastAppend = appended;
         if (hasNewEntries) {

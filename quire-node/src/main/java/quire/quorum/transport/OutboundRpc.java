@@ -1,6 +1,5 @@
 package quire.quorum.transport;
 
-import org.apache.ratis.util.Timestamp;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.Timestamp;
 import quire.quorum.QuorumConfig;
 import quire.quorum.gate.ReplyStamps;
 import quire.quorum.gate.VoteGate;
@@ -38,7 +38,7 @@ public final class OutboundRpc implements RaftServerRpc {
     private ReplyStamps.Round election;
 
     public OutboundRpc(QuorumConfig config, VoterLinks links, VoteGateDriver keeper, ElectionTimeout timeout) {
-this.timeout = timeout;
+        this.timeout = timeout;
         this.config = config;
         this.links = links;
         this.keeper = keeper;
@@ -67,7 +67,8 @@ this.timeout = timeout;
         return call(kind, header, request, 0);
     }
 
-    private QuorumFrame call(QuorumFrame.Kind kind, RaftRpcRequestProto header, MessageLite request, int diskMillis) throws IOException {
+    private QuorumFrame call(QuorumFrame.Kind kind, RaftRpcRequestProto header, MessageLite request, int diskMillis)
+            throws IOException {
         int voter = RatisSettings.voterId(RaftPeerId.valueOf(header.getReplyId()));
         QuorumFrame reply = links.call(keeper.request(kind, voter, request.toByteArray()), diskMillis);
         if (reply.kind() == QuorumFrame.Kind.REFUSED) {
@@ -87,7 +88,11 @@ this.timeout = timeout;
         keeper.termMark().cover(request.getCandidateTerm());
         ReplyStamps.Round round = request.getPreVote() ? null : roundFor(request.getCandidateTerm());
         Timestamp asked = Timestamp.currentTime();
-        QuorumFrame reply = call(QuorumFrame.Kind.VOTE, request.getServerRequest(), request, request.getPreVote() ? 0 : ElectionTimeout.LONGEST_EXTRA_MILLIS);
+        QuorumFrame reply = call(
+                QuorumFrame.Kind.VOTE,
+                request.getServerRequest(),
+                request,
+                request.getPreVote() ? 0 : ElectionTimeout.LONGEST_EXTRA_MILLIS);
         RequestVoteReplyProto vote = RequestVoteReplyProto.parseFrom(reply.body());
         if (!request.getPreVote()) {
             timeout.onVoteReceived(asked.elapsedTimeMs());

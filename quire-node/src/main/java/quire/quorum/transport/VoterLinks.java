@@ -106,7 +106,8 @@ public final class VoterLinks implements AutoCloseable {
         }
     }
 
-    private QuorumFrame exchange(Link link, QuorumConnection connection, QuorumFrame request, int diskMillis) throws IOException {
+    private QuorumFrame exchange(Link link, QuorumConnection connection, QuorumFrame request, int diskMillis)
+            throws IOException {
         ScheduledFuture<?> deadline;
         try {
             long millis = SMALL_CALL_MILLIS + diskMillis + request.body().length / BYTES_PER_MILLI;

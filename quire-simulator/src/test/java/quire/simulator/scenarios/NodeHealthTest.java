@@ -181,6 +181,34 @@ class NodeHealthTest {
         assertThat(result.message()).contains("is led by node 4, which is slow to store writes");
     }
 
+    @Test
+    void aNodeThatStaysSlowWithoutItsOtherJournalsLosesTheHotOneToo() {
+        SimulatedPartition pinned = pinAHotJournalOfTheLastNode();
+        Skew.quiet(cluster, partitions.subList(1, 10));
+        last.slowDisk(ofMillis(80));
+
+        cluster.runFor(ofSeconds(40));
+
+        assertThat(last.journalsLed()).isZero();
+        assertThat(pinned.produce("paid").latency()).isLessThan(ofMillis(10));
+    }
+
+    @Test
+    void disksThatAllSlowDownAlikeDemoteNobodyThoughMostAreIdle() {
+        var seven = SimulatedCluster.withNodes(7).pool(2, 1).start();
+        SimulatedPartition orders = seven.createPartition("shop.orders");
+        orders.fill(1);
+        seven.runFor(ofSeconds(15));
+
+        seven.nodes().forEach(node -> node.slowDisk(ofSeconds(2)));
+
+        for (int write = 0; write < 60; write++) {
+            orders.produce("paid");
+            seven.runFor(ofMillis(200));
+            assertThat(seven.nodes()).allMatch(node -> node.condition() == HEALTHY);
+        }
+    }
+
     private SimulatedPartition pinAHotJournalOfTheLastNode() {
         SimulatedPartition pinned = partitions.getFirst();
         pinned.fill(1);

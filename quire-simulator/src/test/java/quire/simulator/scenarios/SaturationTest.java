@@ -1,9 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.simulator.SimulatedNetwork;
-import quire.model.ToController;
-import quire.model.Message.Lane;
-import quire.protocol.ControlMessage.Pong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +11,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Message.Lane;
+import quire.model.ToController;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.simulator.PlainProducer;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNetwork;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.Skew;
@@ -231,11 +230,15 @@ class SaturationTest {
     }
 
     private SimulatedPartition ledByBusy() {
-        return partitions.stream().filter(one -> one.leader() == busy).findFirst().orElseThrow();
+        return partitions.stream()
+                .filter(one -> one.leader() == busy)
+                .findFirst()
+                .orElseThrow();
     }
 
     private SimulatedNetwork.Hold holdLargeMessagesOfBusy() {
-        return cluster.network().hold(sent -> sent.from() == busy.id() && sent.message().lane() != Lane.CONTROL);
+        return cluster.network()
+                .hold(sent -> sent.from() == busy.id() && sent.message().lane() != Lane.CONTROL);
     }
 
     private void serveConsumers(int seconds) {
