@@ -13,3 +13,5 @@ themselves, and give a retriable error unless they are sure.
 **Test.** `StaleAclsTest`.
 
 **Cost.** A refusal takes a shared round trip to the controller. With no controller, a request that is partly forbidden isn't served at all.
+
+**Also.** A later independent test found that a listing of a group's offsets left out a topic that had just been granted, with no error. A restricted login's listing now asks a controller first: `StaleAclsTest.aListingOfOffsets…`.

@@ -75,6 +75,18 @@ class FetchFromTheBucketTest {
     }
 
     @Test
+    void kafkajsIsToldOnlyOfTheEndWhileItsRecordsAreDelayed() {
+        evict(0);
+
+        consumer.send(fetch(topic, 0).setMaxWaitMs(100), 11);
+
+        assertThat(partitions(consumer.receive(FetchResponseData.class)))
+                .singleElement()
+                .hasFieldOrPropertyWithValue("errorCode", Errors.NONE.code())
+                .hasFieldOrPropertyWithValue("highWatermark", 1L);
+    }
+
+    @Test
     void aFetchWhosePartitionMovesDuringItsDownloadIsNotToldThatThereIsNothing() {
         evict(0);
         consumer.send(fetch(topic, 0).setMaxWaitMs(0));

@@ -58,12 +58,7 @@ class StaleAclsTest {
                         "it is answered, or waits for the controller",
                         () -> reply.isDone() || node.broker.syncsAsked.get() > asked);
 
-                long id = node.broker.cluster().catalog().tenants().idOf("acme").value();
-                List<Acl> grants = Stream.of(ResourceType.TOPIC, ResourceType.GROUP)
-                        .map(type ->
-                                new Acl(type.code(), Acl.ANY, false, Acl.ANY, Acl.ANY, AclOperation.ALL.code(), true))
-                        .toList();
-                node.broker.change(new Change.PutAcls(new TenantAcls("acme", id, grants)));
+                allow(node, Acl.ANY);
                 sync.complete(true);
 
                 assertThat(SecureServer.errorsIn(reply.join()))
@@ -78,27 +73,7 @@ class StaleAclsTest {
             Topic orders = node.broker.createTopic("acme.orders", 1);
             Topic secrets = node.broker.createTopic("acme.secrets", 1);
             node.addRestricted("acme.app", false);
-            long id = node.broker.cluster().catalog().tenants().idOf("acme").value();
-            node.broker.change(new Change.PutAcls(new TenantAcls(
-                    "acme",
-                    id,
-                    List.of(
-                            new Acl(
-                                    ResourceType.GROUP.code(),
-                                    Acl.ANY,
-                                    false,
-                                    Acl.ANY,
-                                    Acl.ANY,
-                                    AclOperation.ALL.code(),
-                                    true),
-                            new Acl(
-                                    ResourceType.TOPIC.code(),
-                                    "orders",
-                                    false,
-                                    Acl.ANY,
-                                    Acl.ANY,
-                                    AclOperation.ALL.code(),
-                                    true)))));
+            allow(node, "orders");
             try (RawClient app = node.connectAs("acme.app")) {
                 assertThat(SecureServer.commit(app, "acme.billing", orders)).isEmpty();
                 var sync = new CompletableFuture<Boolean>();
@@ -124,6 +99,58 @@ class StaleAclsTest {
                         .isEqualTo(8);
             }
         }
+    }
+
+    @Test
+    void aListingOfOffsetsIncludesATopicThatWasJustGranted() throws IOException {
+        try (var node = new SecureServer()) {
+            Topic orders = node.broker.createTopic("acme.orders", 1);
+            node.addRestricted("acme.app", false);
+            allow(node, "other");
+            try (RawClient owner = node.connectAs("acme");
+                    RawClient app = node.connectAs("acme.app")) {
+                assertThat(SecureServer.commit(owner, "acme.billing", orders)).isEmpty();
+                var sync = new CompletableFuture<Boolean>();
+                node.broker.synced = sync;
+                long asked = node.broker.syncsAsked.get();
+
+                app.send(new OffsetFetchRequestData().setGroupId("acme.billing").setTopics(null), 7);
+                var reply = CompletableFuture.supplyAsync(
+                        () -> app.receive(OffsetFetchResponseData.class), Thread::startVirtualThread);
+                TestServer.await(
+                        "it is answered, or waits for the controller",
+                        () -> reply.isDone() || node.broker.syncsAsked.get() > asked);
+                allow(node, "orders");
+                sync.complete(true);
+
+                assertThat(reply.join().topics()).hasSize(1);
+            }
+        }
+    }
+
+    /** And all groups. */
+    private static void allow(SecureServer node, String topic) {
+        long id = node.broker.cluster().catalog().tenants().idOf("acme").value();
+        node.broker.change(new Change.PutAcls(new TenantAcls(
+                "acme",
+                id,
+                List.of(
+                        new Acl(
+                                ResourceType.GROUP.code(),
+                                Acl.ANY,
+                                false,
+                                Acl.ANY,
+                                Acl.ANY,
+                                AclOperation.ALL.code(),
+                                true),
+                        new Acl(
+                                ResourceType.TOPIC.code(),
+                                topic,
+                                false,
+                                Acl.ANY,
+                                Acl.ANY,
+                                AclOperation.ALL.code(),
+                                true)))));
     }
 
     private static OffsetCommitRequestData commit(long offset, Topic... topics) {

@@ -135,8 +135,10 @@ public final class OffsetFetchApi {
                         return unstable.isEmpty() ? answer : withheld(unstable, answer);
                     });
         };
-        boolean allKnown =
-                group.topics() == null || group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
+        // A listing leaves out what its caller may not see, and this node may not have heard of a grant.
+        boolean allKnown = group.topics() == null
+                ? context.caller().rights() == null
+                : group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
         return (allKnown ? WatchedFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
                         ? coordinator.askOnceLoaded(context.caller(), group.groupId(), question)

@@ -9,6 +9,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.PartitionLocator;
+import quire.kafka.compat.ConsumerProfile;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.LongPollTimers;
 import quire.kafka.net.Loop;
@@ -54,6 +55,10 @@ final class DelayedFetch implements Runnable {
     private final boolean keepCursors;
     private final int minBytes;
     private final int maxWaitMillis;
+
+    /** Whether records that are only waiting for memory or the bucket are explained by an error, rather than left out. */
+    private final boolean explainsDelays;
+
     private final int maxBytes;
     private final boolean full;
     private final boolean readsCommitted;
@@ -95,6 +100,7 @@ final class DelayedFetch implements Runnable {
         minBytes = request.minBytes();
         maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
         immediate = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
+        explainsDelays = !ConsumerProfile.restartsAfterErrors(exchange, request);
         maxBytes = request.maxBytes();
         this.full = full;
         readsCommitted = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
@@ -293,7 +299,9 @@ final class DelayedFetch implements Runnable {
 
     /** Only now, so that a fetch asks nobody while it is parked, and profits from all who did. */
     private void confirmAndAnswer(FetchResponseBuilder draft) {
-        draft.harvest.giveUpOnTheBucket();
+        if (explainsDelays) {
+            draft.harvest.giveUpOnTheBucket();
+        }
         LeadershipWait wait = session.directory.broker().barrier().leadershipSince(arrival, loop);
         draft.requireLeaderships(wait);
         CompletableFuture<Void> settled = wait.await();
@@ -316,7 +324,7 @@ final class DelayedFetch implements Runnable {
     }
 
     private void answer() {
-        var response = draft().finish(exchange, sessionId);
+        var response = draft().finish(exchange, sessionId, explainsDelays);
         boolean sendsAway = draft().mustSendClientAway();
         end();
         exchange.reply(response);

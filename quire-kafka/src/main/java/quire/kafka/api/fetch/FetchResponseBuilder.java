@@ -356,10 +356,12 @@ final class FetchResponseBuilder {
     }
 
     /** Words the reply, which takes the records over, and readies the cursors for the next fetch. */
-    FetchResponseData finish(InFlightRequest exchange, int sessionId) {
+    FetchResponseData finish(InFlightRequest exchange, int sessionId, boolean explainsDelays) {
         refuseWhereAbortsAreUnknown();
         putOffEarlyCursors();
-        refuseWhatWouldSeemEmpty();
+        if (explainsDelays) {
+            refuseWhatWouldSeemEmpty();
+        }
         if (session.replicas != null) {
             referBackToLeaders();
         }
