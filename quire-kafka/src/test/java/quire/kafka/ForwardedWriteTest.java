@@ -112,6 +112,16 @@ class ForwardedWriteTest {
         assertThat(producer.isClosedByServer()).isTrue();
     }
 
+    @Test
+    void aNodeThatIsDemotedForItsDiskStillForwards() throws IOException {
+        var own = oldLeader.broker.cluster().topology().nodes().firstEntry().getValue();
+        oldLeader.broker.change(new Change.PutNode(own.with(NodeCondition.STALLED_DISK)));
+
+        MESSAGES.forEach(this::send);
+
+        assertThat(storedOnceAllIsServed()).isEqualTo(MESSAGES);
+    }
+
     private static CompletableFuture<byte[]> declined() {
         return CompletableFuture.failedFuture(new IllegalStateException("its metadata is behind"));
     }

@@ -46,6 +46,7 @@ public final class UndecidedWrites {
     public void decide(int epoch, long keptEnd, long nowNanos) {
         while (isAnyInDoubt() && epochInDoubt == epoch) {
             if (inDoubt.getFirst().end() > keptEnd) {
+                takeInDoubt(_ -> true).forEach(write -> write.refuse(AppendResult.DISCARDED, telemetry));
                 refuseAll();
                 return;
             }

@@ -40,6 +40,10 @@ public enum NodeCondition implements Coded {
         return this == SLOW_READS || isSlowReplica();
     }
 
+    public boolean isOfDisk() {
+        return this == SLOW_READS || this == SLOW_WRITES || this == UNREADABLE_DISK || this == STALLED_DISK;
+    }
+
     public boolean isSlowReplica() {
         return this == SLOW_WRITES || this == SLOW_ANSWERS;
     }

@@ -288,18 +288,16 @@ public final class PartitionLocator {
                 || !(broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route));
     }
 
-    /** For a partition that {@link #hasJustArrived}. See {@link OldLeaders#whenAnswered}. */
-    public CompletableFuture<Void> whenOldLeaderHasAnswered(Topic topic, Route route) {
+    /** For a partition that {@link #hasJustArrived}. Some may be nobody. */
+    public List<Integer> oldLeadersOf(Route route) {
         int source = hasJustMovedHere(route) ? topology().journal(route.from()).leader() : JournalRow.NOBODY;
-        return WatchedFuture.allOf(
-                oldLeaders.whenAnswered(takeovers.oldLeaderOf(route.journal()), topic.number()),
-                oldLeaders.whenAnswered(source, topic.number()));
+        return List.of(takeovers.oldLeaderOf(route.journal()), source);
     }
 
     /** See {@link OldLeaders#whenAnswered}. */
-    public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, Topic topic) {
+    public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, long topic) {
         return WatchedFuture.allOf(nodes.stream()
-                .map(node -> oldLeaders.whenAnswered(node, topic.number()))
+                .map(node -> oldLeaders.whenAnswered(node, topic))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -85,6 +85,11 @@ public enum ClientProfile {
         return this == KAFKAJS ? KAFKAJS_GAP_NANOS : 0;
     }
 
+    /** Without idempotence, these go on sending newer batches while a refused one waits for its retry. */
+    public boolean retriesEachBatchAlone() {
+        return this == JAVA || this == KAFKAJS;
+    }
+
     /** After a refusal, librdkafka pauses the partition, and then goes on from its oldest message. */
     public boolean rewindsAfterRefusal() {
         return this == LIBRDKAFKA;

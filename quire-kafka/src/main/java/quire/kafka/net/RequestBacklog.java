@@ -13,6 +13,8 @@ public final class RequestBacklog {
 
     private final Connection connection;
 
+    private CompletableFuture<Void> lastRequestsWait = WatchedFuture.completedFuture(null);
+
     RequestBacklog(Connection connection) {
         this.connection = connection;
     }
@@ -28,6 +30,14 @@ public final class RequestBacklog {
         return wait.done;
     }
 
+    /**
+     * For the loop's thread. The last request waits for other nodes' backlogs, which may be waiting for this one. Its client knew
+     * the new leaders when it sent that request, so neither it nor any behind it is one that they wait for.
+     */
+    public void ignoreLastRequestUntil(CompletableFuture<Void> wait) {
+        lastRequestsWait = wait;
+    }
+
     private final class Wait {
         final CompletableFuture<Void> done = new WatchedFuture<>();
         private final BooleanSupplier isGivenUp;
@@ -41,8 +51,9 @@ public final class RequestBacklog {
 
         void look() {
             if (looksWithAllStarted < LOOKS_IN_A_ROW) {
-                looksWithAllStarted = connection.hasStartedAll() ? looksWithAllStarted + 1 : 0;
-                started = connection.startedCount();
+                boolean ignoresLast = !lastRequestsWait.isDone();
+ looksWithAllStarted = ignoresLast || connection.hasStartedAll() ? looksWithAllStarted + 1 : 0;
+                started = connection.startedCount() - (ignoresLast ? 1 : 0);
             }
             if (!connection.isConnected()
                     || (looksWithAllStarted == LOOKS_IN_A_ROW && connection.answeredCount() >= started)) {

@@ -36,6 +36,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
     private static final int FIRST_VERSION_WITH_ABORTABLE = 11;
 
     final PartitionRef partition;
+    final boolean wantsAnswer;
     final PartitionProduceResponse answer;
     /** Null once refused or handed to the engine. */
     @Nullable
@@ -62,7 +63,8 @@ final class PartitionWrite implements Consumer<AppendResult> {
     /** The batch, if it has been given the time of its append. */
     private byte @Nullable [] stamped;
 
-    PartitionWrite(ProduceCall call, PartitionRef partition) {
+    PartitionWrite(ProduceCall call, PartitionRef partition, boolean wantsAnswer) {
+ this.wantsAnswer = wantsAnswer;
         this.call = call;
         this.partition = partition;
         answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
@@ -150,6 +152,23 @@ final class PartitionWrite implements Consumer<AppendResult> {
             return digest.fingerprint();
         }
         return client.mayRestamp() && arrival != null ? RetryStyle.NO_FINGERPRINT : sentFingerprint;
+    }
+
+    /** Whether a refusal at a change of leader could cost it its place, or lose it. */
+    boolean mayBeForwarded() {
+        return batch != null && batch.producerId() < 0 && (!wantsAnswer || client.retriesEachBatchAlone());
+    }
+
+    /** By which its retry is known at another node, if it is one that may be forwarded. */
+    long receiptFingerprint(BatchBytes present) {
+        if (!wantsAnswer || client != ClientProfile.JAVA) {
+            return RetryStyle.NO_FINGERPRINT;
+        }
+        return sentFingerprint == RetryStyle.NO_FINGERPRINT ? present.fingerprint() : sentFingerprint;
+    }
+
+    ForwardedWrites.Write forForwarding(Topic itsTopic, BatchBytes present) {
+        return new ForwardedWrites.Write(itsTopic.number(), partition.index(), present, receiptFingerprint(present), wantsAnswer);
     }
 
     void noteAnswer() {

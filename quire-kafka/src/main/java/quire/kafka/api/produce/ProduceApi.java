@@ -32,7 +32,7 @@ public final class ProduceApi implements Endpoint {
 
     private ProduceApi(PartitionLocator directory, Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
         this.directory = directory;
-        session = new ProducerSession(room, gated, forwarded);
+        session = new ProducerSession(room, gated, forwarded, directory);
     }
 
     public static ApiSpec spec(PartitionLocator directory) {
@@ -40,7 +40,7 @@ public final class ProduceApi implements Endpoint {
         var gated = new GatedWriters();
         directory.broker().answerWith(OldLeaders.KIND, gated::answer);
         var forwarded = new ForwardedWrites(directory.broker());
-        directory.broker().answerWith(WriteForwarder.KIND, forwarded::answer);
+        directory.broker().answerWith(ForwardedWrites.KIND, forwarded::answer);
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")

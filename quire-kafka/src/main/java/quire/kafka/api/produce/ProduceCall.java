@@ -42,9 +42,6 @@ import quire.model.metadata.Topic;
  * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
-    /** A client's own kernel can keep its last bytes until the old leader's has acknowledged the earlier ones, which takes up to 200 ms. */
-    private static final Executor AFTER_NAGLES_DELAY = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
-
     private static final int ORIGINAL_WAIT_MILLIS = 2000;
     private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
@@ -81,7 +78,7 @@ final class ProduceCall {
             response.responses().add(answers);
             for (var data : topic.partitionData()) {
                 PartitionWrite write =
-                        new PartitionWrite(this, new PartitionRef(topic.name(), topic.topicId(), data.index()));
+                        new PartitionWrite(this, new PartitionRef(topic.name(), topic.topicId(), data.index()), wantsReply);
                 writes.add(write);
                 answers.partitionResponses().add(write.answer);
                 if (request.acks() < -1 || request.acks() > 1) {
@@ -160,6 +157,11 @@ final class ProduceCall {
 
     /** @param synced null if no sync has been tried */
     private void appendAll(@Nullable Boolean synced) {
+        if (session.awaitForwarders(writes, exchange) instanceof CompletableFuture<Void> forwarded) {
+            holdOthersBack();
+            var _ = forwarded.thenRun(() -> appendAll(synced));
+            return;
+        }
         for (PartitionWrite write : writes) {
             if (write.batch instanceof BatchBytes batch && !tryAppend(write, batch, synced)) {
                 return;
@@ -185,10 +187,9 @@ final class ProduceCall {
                 if (directory.topicIfWritesWait(write.partition) instanceof Topic topic) {
                     return tryAppend(write, batch, topic, synced);
                 }
-                if (mayBeForwarded(batch)
+                if (write.mayBeForwarded()
                         && directory.topicWith(write.partition) instanceof Topic topic
-                        && WriteForwarder.targetFor(directory.broker(), topic.number(), write.partition.index())
-                                != JournalRow.NOBODY) {
+                        && session.forwarder(directory.broker(), exchange).canSettle(topic, write.forForwarding(topic, batch))) {
                     return tryAppend(write, batch, topic, synced);
                 }
                 write.refuse(error, null);
@@ -222,28 +223,10 @@ final class ProduceCall {
                 exchange.loop().execute(() -> appendAll(synced));
             });
             return false;
-        } else if (mayBeForwarded(batch) && awaitsForwarders(write, topic, synced)) {
-            return false;
         } else {
             append(write, batch, topic, rules);
         }
         return true;
-    }
-
-    /** A client that has just refreshed its metadata must not overtake what the old leader is still forwarding. */
-    private boolean awaitsForwarders(PartitionWrite write, Topic topic, @Nullable Boolean synced) {
-        Route route = directory.catalog().routeOf(topic, write.partition.index());
-        JournalRow row = directory.topology().journal(route.journal());
-        List<Integer> forwarders = row.leader() == directory.broker().nodeId()
-                ? session.takeForwardersToAwait(topic, route.partitionId(), route.clientEpoch(row.epoch()))
-                : List.of();
-        if (!forwarders.isEmpty()) {
-            holdOthersBack();
-            var _ = WatchedFuture.completedFuture(forwarders)
-                    .thenComposeAsync(nodes -> directory.whenNodesHaveAnswered(nodes, topic), AFTER_NAGLES_DELAY)
-                    .thenRunAsync(() -> appendAll(synced), exchange.loop());
-        }
-        return !forwarders.isEmpty();
     }
 
     private boolean mayUseTransactionalId() {
@@ -274,6 +257,7 @@ final class ProduceCall {
             if (wantsReply && batch.producerId() >= 0) {
                 exchange.spareConnection();
             }
+            boolean mayBeForwarded = write.mayBeForwarded();
             write.batch = null;
             write.topic = topic;
             unfinished.incrementAndGet();
@@ -283,20 +267,14 @@ final class ProduceCall {
                     timeoutMillis,
                     session.connectionFor(exchange, write.client),
                     wantsReply,
-                    transaction,
-                    false);
-            if (mayBeForwarded(batch)) {
-                session.noteGatedWrite(exchange, topic.number());
-                session.forwarder(directory.broker(), exchange)
-                        .produce(topic, write.partition.index(), batch, retry, write);
+                    transaction, false);
+            if (mayBeForwarded) {
+                session.noteForwardableWrite(exchange, topic.number(), wantsReply);
+                session.forwarder(directory.broker(), exchange).produce(topic, write.forForwarding(topic, batch), retry, write);
             } else {
                 directory.broker().produce(topic, write.partition.index(), batch, retry, write);
             }
         }
-    }
-
-    private boolean mayBeForwarded(BatchBytes batch) {
-        return !wantsReply && batch.producerId() < 0;
     }
 
     /** A refusal of one partition would have such a client send what was stored for the others again, under new sequences. */
@@ -324,7 +302,7 @@ final class ProduceCall {
         int epoch =
                 route.clientEpoch(directory.topology().journal(route.journal()).epoch());
         boolean hasJustArrived = directory.hasJustArrived(route);
-        Supplier<CompletableFuture<Void>> oldLeader = () -> directory.whenOldLeaderHasAnswered(topic, route);
+        Supplier<CompletableFuture<Void>> oldLeader = () -> directory.whenNodesHaveAnswered(directory.oldLeadersOf(route), topic.number());
         return hasJustArrived && directory.isStillArriving(route)
                 ? !session.gate.admitsEarly(route.partitionId(), epoch, oldLeader)
                 : !session.gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);

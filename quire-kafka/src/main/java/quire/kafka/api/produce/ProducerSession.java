@@ -1,5 +1,7 @@
 package quire.kafka.api.produce;
 
+import java.util.concurrent.CompletableFuture;
+import quire.kafka.cluster.PartitionLocator;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
@@ -18,17 +20,13 @@ import quire.model.metadata.Topic;
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {
     private static final int MAX_GATED_TOPICS = 1024;
-    private static final int MAX_AWAITED_PARTITIONS = 1024;
 
     final Resends<PartitionRef> resends;
     final RetryGate gate = new RetryGate(System::nanoTime);
 
     private final GatedWriters gated;
-    private final ForwardedWrites forwarded;
-
-    /** By partition, the leader epoch in which this connection has waited for forwarders. */
-    private final Long2IntLinkedOpenHashMap awaitedEpochs = new Long2IntLinkedOpenHashMap(0);
-
+    private final WriteReceipts receipts;
+    private final ForwarderWaits waits;
     private final LongLinkedOpenHashSet gatedTopics = new LongLinkedOpenHashSet(0);
     private @Nullable RequestBacklog backlog;
     private @Nullable ProducerConnection connection;
@@ -36,8 +34,9 @@ final class ProducerSession {
     private int unanswered;
     private boolean overlaps;
 
-    ProducerSession(Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
-        this.forwarded = forwarded;
+    ProducerSession(Resends.Room room, GatedWriters gated, ForwardedWrites forwarded, PartitionLocator directory) {
+        receipts = forwarded.receipts;
+ waits = new ForwarderWaits(directory, forwarded);
         resends = new Resends<>(System::nanoTime, room);
         this.gated = gated;
     }
@@ -83,22 +82,26 @@ final class ProducerSession {
 
     WriteForwarder forwarder(Broker broker, InFlightRequest exchange) {
         if (forwarder == null) {
-            forwarder = new WriteForwarder(broker, exchange.loop());
+            forwarder = new WriteForwarder(broker, exchange.loop(), receipts, () -> overlaps);
         }
         return forwarder;
     }
 
-    /** The nodes that may still hold what this client sent before it found the partition here. Each partition gives them once. */
-    List<Integer> takeForwardersToAwait(Topic topic, long partitionId, int leaderEpoch) {
-        List<Integer> forwarders = forwarded.forwardersOf(topic.number());
-        if (forwarders.isEmpty() || awaitedEpochs.getOrDefault(partitionId, Broker.NO_EPOCH) == leaderEpoch) {
-            return List.of();
+    /** Null unless the writes must wait, so as not to overtake what their client sent to other nodes. */
+    @Nullable
+    CompletableFuture<Void> awaitForwarders(List<PartitionWrite> writes, InFlightRequest exchange) {
+        var wait = waits.beforeAppending(writes, exchange.loop());
+        if (wait != null && backlog != null) {
+            backlog.ignoreLastRequestUntil(wait);
         }
-        awaitedEpochs.putAndMoveToLast(partitionId, leaderEpoch);
-        if (awaitedEpochs.size() > MAX_AWAITED_PARTITIONS) {
-            awaitedEpochs.removeFirstInt();
+        return wait;
+    }
+
+    /** A client that waits for each answer leaves nothing behind when it goes to the next leader. */
+    void noteForwardableWrite(InFlightRequest exchange, long topic, boolean wantsAnswer) {
+        if (overlaps || !wantsAnswer) {
+            noteGatedWrite(exchange, topic);
         }
-        return forwarders;
     }
 
     /** A close waits for every answer, since the client would send a stored batch again if it missed one. */

@@ -1,39 +1,47 @@
 package quire.kafka.api.produce;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import quire.broker.AppendResult;
 import quire.broker.Broker;
+import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
+import quire.kafka.api.produce.ForwardedWrites.Write;
 import quire.model.Outcome;
+import quire.model.RetryStyle;
 import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
-import quire.model.codec.ByteWriter;
-import quire.model.entry.BatchBytes;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Routing;
 import quire.model.metadata.Topic;
+import quire.model.metadata.Topology;
 
 /**
- * Takes one connection's writes with {@code acks=0} to their partitions' new leaders, in order, until its client next refreshes its
- * metadata. Such a client reads no refusal, and closing its connection would lose whatever else it has sent.
+ * Takes one connection's batches without sequence numbers to their partitions' new leaders, in order, where a refusal would do harm.
+ * A client with {@code acks=0} reads no refusal. One with several requests in flight sends newer batches ahead of a refused one.
+ *
+ * <p>It goes on until the client next refreshes its metadata. If clients should leave this node, it forwards only batches whose
+ * retries can be recognised, and then refuses them: see {@link WriteReceipts}.
  *
  * <p>One round of questions is open at a time. The writes keep their requests' memory meanwhile, which bounds them.
  */
 final class WriteForwarder {
-    /** Of the questions between front ends. */
-    static final int KIND = 4;
-
     private static final int ROUND_BYTES = 1 << 20;
 
     /** Shorter than a question's deadline, so a write is repeated only if it was declined, and never if it is in doubt. */
@@ -42,131 +50,223 @@ final class WriteForwarder {
     /** A node declines until its metadata has caught up. */
     private static final int RETRY_MILLIS = 30;
 
-    private static final AppendResult DELIVERED = new AppendResult(Outcome.OK, -1, -1);
-
-    record Write(long topic, int partition, BatchBytes batch) {
-        void write(ByteWriter out) {
-            out.int64(topic).int32(partition).bytes(batch.array());
-        }
-
-        static Write read(ByteReader in) {
-            return new Write(in.int64(), in.int32(), new BatchBytes(in.bytes()));
-        }
-    }
+    private static final AppendResult REFUSED = AppendResult.refused(Outcome.NOT_LEADER);
 
     private static final class Pending {
+        final Topic topic;
         final Write write;
+        final RetryContext retry;
         final Consumer<AppendResult> done;
-        boolean isDelivered;
+        boolean isWithEngine;
 
-        Pending(Write write, Consumer<AppendResult> done) {
+        Pending(Topic topic, Write write, RetryContext retry, Consumer<AppendResult> done) {
+            this.topic = topic;
             this.write = write;
+            this.retry = retry;
             this.done = done;
+        }
+
+        long partitionId() {
+            return topic.partitionId(write.partition());
         }
     }
 
     private final Broker broker;
     private final Executor loop;
-    private final ArrayDeque<Pending> waiting = new ArrayDeque<>(0);
-    private final List<Pending> round = new ArrayList<>();
+    private final WriteReceipts receipts;
+    private final BooleanSupplier overlaps;
 
+    /** The unanswered writes, in order. The engine's thread removes those that it settles. */
+    private final Queue<Pending> line = new ConcurrentLinkedQueue<>();
+
+    /** The partitions that have writes to forward. Their later ones mustn't try the engine, which may lead them again by then. */
+    private final Set<Long> diverted = new HashSet<>(0);
+
+    private volatile boolean isAnyDiverted;
+    private boolean isAsking;
     private long roundStartNanos;
+    private boolean hasRoundFailed;
 
-    WriteForwarder(Broker broker, Executor loop) {
+    /** @param overlaps whether the client has been seen to send without waiting for an answer */
+    WriteForwarder(Broker broker, Executor loop, WriteReceipts receipts, BooleanSupplier overlaps) {
+this.receipts = receipts;
         this.broker = broker;
         this.loop = loop;
+        this.overlaps = overlaps;
     }
 
-    /** The running node that leads the partition instead of this one. Nobody if this node is one that clients should leave. */
-    static int targetFor(Broker broker, long topicNumber, int partition) {
-        Routing routing = broker.cluster().routing();
-        if (broker.servingState() != ServingState.SERVING
-                || !(routing.topology().node(broker.nodeId()) instanceof NodeInfo own && own.mayLead())
-                || !(broker.cluster().catalog().topic(topicNumber) instanceof Topic topic)) {
-            return JournalRow.NOBODY;
+    /** A write tries this node's engine first, so that it doesn't overtake those that the engine holds during a move. */
+    void produce(Topic topic, Write write, RetryContext retry, Consumer<AppendResult> done) {
+        OptionalLong stored = receipts.take(topic.partitionId(write.partition()), write.fingerprint());
+        if (stored.isPresent()) {
+            done.accept(new AppendResult(Outcome.OK, stored.getAsLong(), -1));
+            return;
         }
-        JournalRow row =
-                routing.topology().journal(routing.routes().of(topic, partition).journal());
-        return routing.topology().node(row.leader()) instanceof NodeInfo leader
-                        && leader.isRunning()
-                        && leader.id() != own.id()
-                ? leader.id()
-                : JournalRow.NOBODY;
+        var pending = new Pending(topic, write, retry, done);
+        line.add(pending);
+        write.batch().stamp(-1, -1);
+        if (!isAnyDiverted || !diverted.contains(pending.partitionId())) {
+            giveToEngine(pending);
+        }
     }
 
-    /** Every write passes this node's engine first, so that none overtakes those that it holds during a move. */
-    void produce(Topic topic, int partition, BatchBytes batch, RetryContext retry, Consumer<AppendResult> done) {
-        batch.stamp(-1, -1);
-        broker.produce(topic, partition, batch, retry, result -> {
-            if (wasTurnedAway(batch, result) && targetFor(broker, topic.number(), partition) != JournalRow.NOBODY) {
-                loop.execute(() -> add(new Pending(new Write(topic.number(), partition, batch), done)));
-            } else {
-                done.accept(result);
+    /** Whether it has something better than a refusal for a write whose partition this node doesn't lead. */
+    boolean canSettle(Topic topic, Write write) {
+        return wouldForward(topic, write) || receipts.has(topic.partitionId(write.partition()), write.fingerprint());
+    }
+
+    private boolean wouldForward(Topic topic, Write write) {
+        int leader = leaderOf(topic, write);
+        return leader != JournalRow.NOBODY && leader != broker.nodeId() && mayForward(write, leader);
+    }
+
+    private boolean mayForward(Write write, int leader) {
+        Topology topology = broker.cluster().topology();
+        boolean suitsClient = !write.wantsAnswer() || (overlaps.getAsBoolean() && broker.cluster().versions().allows(2));
+        return suitsClient
+                && broker.servingState() == ServingState.SERVING
+                && topology.node(broker.nodeId()) instanceof NodeInfo own
+                && (mayKeepClients(own)
+                        || (write.fingerprint() != RetryStyle.NO_FINGERPRINT
+                                && own.isRunning()
+                                && own.condition() != NodeCondition.BROKEN_LINKS
+                                && topology.mayLead(leader)));
+    }
+
+    /** Forwarding needs no disk. */
+    private boolean mayKeepClients(NodeInfo own) {
+        return own.mayLead() || (own.condition().isOfDisk() && broker.cluster().topology().takesWork(own.id()));
+    }
+
+    /** Nobody unless it is running. */
+    private int leaderOf(Topic topic, Write write) {
+        Routing routing = broker.cluster().routing();
+        int leader = routing.topology().journal(routing.routes().of(topic, write.partition()).journal()).leader();
+        return routing.topology().node(leader) instanceof NodeInfo node && node.isRunning() ? leader : JournalRow.NOBODY;
+    }
+
+    private void giveToEngine(Pending pending) {
+        pending.isWithEngine = true;
+        Write write = pending.write;
+        broker.produce(pending.topic, write.partition(), write.batch(), pending.retry, result -> {
+            if (write.wasTurnedAway(result) && leaderOf(pending.topic, write) != broker.nodeId()) {
+                loop.execute(() -> onTurnedAway(pending));
+                return;
+            }
+            settle(pending, result);
+            if (isAnyDiverted) {
+                loop.execute(this::beginRound);
             }
         });
     }
 
-    /** One that was given an offset may yet be committed by the next leader. */
-    static boolean wasTurnedAway(BatchBytes batch, AppendResult result) {
-        return result.outcome() == Outcome.NOT_LEADER && batch.baseOffset() < 0;
+    private void onTurnedAway(Pending pending) {
+        pending.isWithEngine = false;
+        if (wouldForward(pending.topic, pending.write)) {
+            diverted.add(pending.partitionId());
+            isAnyDiverted = true;
+        } else {
+            settle(pending, REFUSED);
+        }
+        beginRound();
     }
 
-    private void add(Pending pending) {
-        waiting.add(pending);
-        if (round.isEmpty()) {
-            beginRound();
-        }
+    private void settle(Pending pending, AppendResult result) {
+        line.remove(pending);
+        pending.done.accept(result);
     }
 
     private void beginRound() {
-        for (int bytes = 0; bytes < ROUND_BYTES && !waiting.isEmpty(); ) {
-            round.add(waiting.remove());
-            bytes += round.getLast().write.batch().length();
+        if (!isAsking && isAnyDiverted) {
+            roundStartNanos = System.nanoTime();
+            askLeaders();
         }
-        roundStartNanos = System.nanoTime();
-        askLeaders();
     }
 
     private void askLeaders() {
-        Map<Integer, List<Pending>> byLeader = round.stream()
-                .collect(Collectors.groupingBy(one -> targetFor(broker, one.write.topic(), one.write.partition())));
-        byLeader.remove(JournalRow.NOBODY);
-        var _ = WatchedFuture.allOf(byLeader.entrySet().stream()
-                        .map(some -> ask(some.getKey(), some.getValue()))
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenCompleteAsync((_, _) -> onAnswers(), loop);
-    }
-
-    private CompletableFuture<Void> ask(int leader, List<Pending> some) {
-        byte[] question = new ByteWriter()
-                .int32(KIND)
-                .int32(broker.nodeId())
-                .list(some, (one, out) -> one.write.write(out))
-                .toArray();
-        return broker.askFrontEnd(leader, question)
-                .thenAccept(answer ->
-                        answer.map(ByteReader::new).ifPresent(in -> some.forEach(one -> one.isDelivered = in.bool())));
-    }
-
-    private void onAnswers() {
-        round.stream().filter(one -> one.isDelivered).forEach(one -> one.done.accept(DELIVERED));
-        round.removeIf(one -> one.isDelivered);
-        if (round.isEmpty()) {
-            if (!waiting.isEmpty()) {
-                beginRound();
-            }
-        } else if (System.nanoTime() - roundStartNanos < PATIENCE_NANOS) {
-            CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, loop).execute(this::askLeaders);
-        } else {
-            giveUp();
+        Map<Integer, List<Pending>> round = takeRound();
+        isAsking = !round.isEmpty();
+        hasRoundFailed = false;
+        if (isAsking) {
+            var _ = WatchedFuture.allOf(round.entrySet().stream()
+                            .filter(some -> some.getKey() != JournalRow.NOBODY)
+                            .map(some -> ask(some.getKey(), some.getValue()))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenCompleteAsync((_, _) -> onAnswers(round.values().stream().allMatch(List::isEmpty)), loop);
         }
     }
 
-    /** The refusals close the connection, so that the client looks for the leaders itself. */
-    private void giveUp() {
-        round.addAll(waiting);
-        waiting.clear();
-        round.forEach(one -> one.done.accept(AppendResult.refused(Outcome.NOT_LEADER)));
-        round.clear();
+    /** By leader. On the way, it refuses those that may no longer be forwarded, and gives the engine those that it leads again. */
+    private Map<Integer, List<Pending>> takeRound() {
+        Map<Integer, List<Pending>> round = new HashMap<>();
+        Map<Long, Integer> leaders = new HashMap<>();
+        Set<Long> withEngine = new HashSet<>();
+        diverted.clear();
+        int bytes = 0;
+        for (Pending one : line) {
+            int leader = leaders.computeIfAbsent(one.partitionId(), _ -> leaderOf(one.topic, one.write));
+            if (one.isWithEngine) {
+                withEngine.add(one.partitionId());
+            } else if (leader == broker.nodeId()) {
+                giveToEngine(one);
+            } else if (isUnwanted(one) || !mayForward(one.write, leader)) {
+                settle(one, REFUSED);
+            } else {
+                diverted.add(one.partitionId());
+                if (bytes < ROUND_BYTES && !withEngine.contains(one.partitionId())) {
+                    round.computeIfAbsent(leader, _ -> new ArrayList<>()).add(one);
+                    bytes += one.write.batch().length();
+                }
+            }
+        }
+        isAnyDiverted = !diverted.isEmpty();
+        return round;
+    }
+
+    /** A client that has hung up sends its unanswered batches again elsewhere. */
+    private boolean isUnwanted(Pending one) {
+        return (one.retry.answeredOn() instanceof ProducerConnection connection && connection.isOver())
+                || broker.cluster().catalog().isDeleted(one.topic.number());
+    }
+
+    /** Leaves in the list those that remain unsettled. */
+    private CompletableFuture<Void> ask(int leader, List<Pending> some) {
+        boolean sendsClientOn = !broker.cluster().topology().mayLead(broker.nodeId());
+        byte[] question = ForwardedWrites.question(
+                broker.nodeId(), sendsClientOn, some.stream().map(one -> one.write).toList());
+        return broker.askFrontEnd(leader, question)
+                .thenAcceptAsync(
+                        answer -> answer.map(ByteReader::new)
+                                .ifPresent(in -> some.removeIf(one -> trySettle(one, in.int64(), sendsClientOn))),
+                        loop);
+    }
+
+    private boolean trySettle(Pending one, long offset, boolean sendsClientOn) {
+        if (offset == ForwardedWrites.DECLINED) {
+            return false;
+        }
+        // The client's retry will hear the reason from the leader itself.
+        boolean hasFailed = offset == ForwardedWrites.FAILED && one.retry.wantsAnswer();
+        hasRoundFailed |= hasFailed;
+        boolean hasReceipt = sendsClientOn && one.write.fingerprint() != RetryStyle.NO_FINGERPRINT;
+        if (one.write.batch().baseOffset() < 0) {
+            // As the engine does, which shows that the batch was stored with the time that it has now.
+            one.write.batch().stamp(offset, Broker.NO_EPOCH);
+        }
+        settle(one, hasFailed || hasReceipt ? REFUSED : new AppendResult(Outcome.OK, offset, -1));
+        return true;
+    }
+
+    private void onAnswers(boolean areAllSettled) {
+        if (!areAllSettled && !hasRoundFailed && System.nanoTime() - roundStartNanos < PATIENCE_NANOS) {
+            CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, loop).execute(this::askLeaders);
+            return;
+        }
+        if (!areAllSettled || hasRoundFailed) {
+            // So that the client looks for the leaders itself.
+            line.stream().filter(one -> !one.isWithEngine).forEach(one -> settle(one, REFUSED));
+        }
+        isAsking = false;
+        beginRound();
     }
 }

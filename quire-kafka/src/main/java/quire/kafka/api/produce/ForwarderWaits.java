@@ -1,0 +1,119 @@
+package quire.kafka.api.produce;
+
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.kafka.cluster.PartitionLocator;
+import quire.kafka.compat.ClientProfile;
+import quire.model.WatchedFuture;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
+
+/**
+ * Keeps a client that has just found a partition here from overtaking what its old leader is still forwarding. One connection has
+ * one, for its loop's thread only.
+ */
+final class ForwarderWaits {
+    private static final int MAX_AWAITED_PARTITIONS = 1024;
+
+    /** A client's own kernel can keep its last bytes until the old leader's has acknowledged the earlier ones, which takes up to 200 ms. */
+    private static final long NAGLES_DELAY_NANOS = MILLISECONDS.toNanos(250);
+
+    /** For all the waits of one spell, since writes must resume within 10 s of a fault, however many partitions have moved. */
+    private static final long ANSWERED_PATIENCE_NANOS = MILLISECONDS.toNanos(2000);
+
+    private static final long UNANSWERED_PATIENCE_NANOS = MILLISECONDS.toNanos(6500);
+    private static final long SPELL_NANOS = MILLISECONDS.toNanos(PartitionLocator.RECENT_MILLIS);
+
+    /** A client that wrote to the partition here so lately hasn't been to another node and back. */
+    private static final long STAYED_NANOS = MILLISECONDS.toNanos(300);
+
+    private record Source(int node, long topic) {}
+
+    private record LastWrite(int leaderEpoch, long nanos) {}
+
+    private final PartitionLocator directory;
+    private final ForwardedWrites forwarded;
+
+    /** By partition, of those that other nodes may be forwarding. */
+    private final SequencedMap<Long, LastWrite> lastWrites = new LinkedHashMap<>(0);
+
+    private long spellStartNanos = System.nanoTime() - SPELL_NANOS;
+    private long waitedNanos;
+    private long lastEndNanos = spellStartNanos;
+
+    ForwarderWaits(PartitionLocator directory, ForwardedWrites forwarded) {
+        this.directory = directory;
+        this.forwarded = forwarded;
+    }
+
+    /** Null if these writes needn't wait. It completes on the loop. */
+    @Nullable
+    CompletableFuture<Void> beforeAppending(List<PartitionWrite> writes, Executor loop) {
+        List<Source> sources = new ArrayList<>(0);
+        for (PartitionWrite write : writes) {
+            if (write.mayBeForwarded() && directory.topicWith(write.partition) instanceof Topic topic) {
+                takeNodesToAwait(topic, write.partition.index()).forEach(node -> sources.add(new Source(node, topic.number())));
+            }
+        }
+        return sources.isEmpty() ? null : await(Set.copyOf(sources), writes.getFirst(), loop);
+    }
+
+    /** Each partition gives them once in an epoch, also if this node is to forward the write in its turn. */
+    private List<Integer> takeNodesToAwait(Topic topic, int partition) {
+        Route route = directory.catalog().routeOf(topic, partition);
+        List<Integer> forwarders = forwarded.forwardersOf(topic.number());
+        if (forwarders.isEmpty() && !directory.hasJustArrived(route)) {
+            return List.of();
+        }
+        var now = new LastWrite(route.clientEpoch(directory.topology().journal(route.journal()).epoch()), System.nanoTime());
+        LastWrite last = lastWrites.putLast(route.partitionId(), now);
+        if (lastWrites.size() > MAX_AWAITED_PARTITIONS) {
+            lastWrites.pollFirstEntry();
+        }
+        return last != null && (last.leaderEpoch() == now.leaderEpoch() || now.nanos() - last.nanos() < STAYED_NANOS)
+                ? List.of()
+                : Stream.concat(forwarders.stream(), directory.oldLeadersOf(route).stream()).toList();
+    }
+
+    private CompletableFuture<Void> await(Set<Source> sources, PartitionWrite first, Executor loop) {
+        long startNanos = System.nanoTime();
+        if (startNanos - spellStartNanos >= SPELL_NANOS) {
+            spellStartNanos = startNanos;
+            waitedNanos = 0;
+        }
+        // A request that has waited behind the last wait was sent before that one's delay ended.
+        boolean mayHoldBytes = first.client != ClientProfile.JAVA
+                && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
+                && sources.stream().anyMatch(source -> !forwarded.forwardersOf(source.topic()).isEmpty());
+        long patienceNanos = first.wantsAnswer ? ANSWERED_PATIENCE_NANOS : UNANSWERED_PATIENCE_NANOS;
+        return WatchedFuture.completedFuture(sources)
+                .thenComposeAsync(
+                        this::whenAnswered, CompletableFuture.delayedExecutor(mayHoldBytes ? NAGLES_DELAY_NANOS : 0, NANOSECONDS, loop))
+                .completeOnTimeout(null, patienceNanos - waitedNanos, NANOSECONDS)
+                .thenRunAsync(
+                        () -> {
+                            lastEndNanos = System.nanoTime();
+                            waitedNanos += lastEndNanos - startNanos;
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<Void> whenAnswered(Set<Source> sources) {
+        return WatchedFuture.allOf(sources.stream()
+                .map(source -> directory.whenNodesHaveAnswered(List.of(source.node()), source.topic()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+}

@@ -1,0 +1,182 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.acknowledgement;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.fetch;
+import static quire.kafka.Requests.outcome;
+import static quire.kafka.Requests.values;
+import static quire.kafka.TestServer.await;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quire.model.metadata.Change;
+import quire.model.metadata.NodeCondition;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Topic;
+
+/** Plays Java's producer, without idempotence and with several requests in flight, while its partition changes leader. */
+class OverlappingWriteTest {
+    private static final String ORDERS = "shop.orders";
+    private static final int OTHER_NODE = 2;
+
+    private final TestServer oldLeader = new TestServer(4 << 20);
+    private final TestServer newLeader = new TestServer(4 << 20);
+    private final Topic topic = newLeader.broker.createTopic(ORDERS, 1);
+    private final Topic oldTopic = oldLeader.broker.createTopic(ORDERS, 1);
+    private final RawClient toOld = java(oldLeader);
+    private final RawClient toNew = java(newLeader);
+    private final AtomicInteger rounds = new AtomicInteger();
+    private volatile CompletableFuture<Void> network = CompletableFuture.completedFuture(null);
+
+    @BeforeEach
+    void introduceTheNodes() {
+        oldLeader.broker.addNode(OTHER_NODE, newLeader.port);
+        oldLeader.broker.change(new Change.FinaliseVersion(2));
+        newLeader.broker.addNode(OTHER_NODE, oldLeader.port);
+        newLeader.broker.otherFrontEnd = oldLeader.broker.ownFrontEnd;
+        oldLeader.broker.otherFrontEnd = question -> {
+            // Both servers take themselves for the same node.
+            ByteBuffer.wrap(question).putInt(Integer.BYTES, OTHER_NODE);
+            rounds.incrementAndGet();
+            return network.thenCompose(_ -> newLeader.broker.ownFrontEnd.apply(question));
+        };
+    }
+
+    @AfterEach
+    void stop() {
+        toOld.close();
+        toNew.close();
+        oldLeader.close();
+        newLeader.close();
+    }
+
+    @Test
+    void aHealthyOldLeaderAcknowledgesWithTheNewLeadersOffsets() {
+        sendDuringTheHandover("first", "second");
+        send(toOld, "third");
+
+        assertThat(offsets(toOld, 3)).containsExactly(0L, 1L, 2L);
+        assertThat(stored()).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void aProducerThatAwaitsEachAnswerIsRefusedAtOnce() {
+        oldLeader.broker.setLeader(0, OTHER_NODE);
+
+        send(toOld, "first");
+
+        assertThat(outcome(toOld)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(rounds).hasValue(0);
+    }
+
+    @Test
+    void aStoppingLeaderSendsTheProducerOnAndItsRetriesMayComeInAnyOrder() {
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
+        sendDuringTheHandover("first", "second");
+        assertThat(List.of(outcome(toOld), outcome(toOld))).containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+
+        send(toNew, "second", "third", "first");
+
+        assertThat(offsets(toNew, 3)).containsExactly(1L, 2L, 0L);
+        assertThat(stored()).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void aRetryThatComesBackToADemotedLeaderIsNotStoredAgain() {
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeCondition.SLOW_WRITES)));
+        sendDuringTheHandover("first", "second");
+        send(toOld, "first");
+        assertThat(List.of(outcome(toOld), outcome(toOld), outcome(toOld))).containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+
+        send(toNew, "second", "first");
+
+        assertThat(offsets(toNew, 2)).containsExactly(1L, 0L);
+        assertThat(stored()).containsExactly("first", "second");
+    }
+
+    @Test
+    void batchesThatAreAlikeAreEachStored() {
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
+        sendDuringTheHandover("tick", "tick");
+        assertThat(List.of(outcome(toOld), outcome(toOld))).containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+
+        send(toNew, "tick", "tick", "tick");
+
+        assertThat(offsets(toNew, 3)).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void aProducerThatFindsTheNewLeaderWaitsForWhatIsStillBeingForwarded() {
+        sendDuringTheHandover("first", "second");
+        offsets(toOld, 2);
+        network = new CompletableFuture<>();
+        newLeader.broker.otherFrontEnd = question -> {
+            network.complete(null);
+            return oldLeader.broker.ownFrontEnd.apply(question);
+        };
+
+        send(toOld, "third");
+        send(toNew, "fourth");
+
+        assertThat(offsets(toNew, 1)).containsExactly(3L);
+    }
+
+    @Test
+    void aPartitionThatComesBackTakesNothingAheadOfWhatWasBeingForwarded() {
+        network = new CompletableFuture<>();
+        sendDuringTheHandover("first", "second");
+        await("a round is on its way", () -> rounds.get() == 1);
+        newLeader.broker.setLeader(0, OTHER_NODE);
+        oldLeader.broker.setLeader(0, InMemoryBroker.NODE);
+
+        send(toOld, "third");
+        await("the third has been read", () -> oldLeader.server.stats().requests() >= 4);
+        network.complete(null);
+
+        assertThat(offsets(toOld, 3)).containsExactly(0L, 1L, 2L);
+        assertThat(values(toOld.call(fetch(oldTopic, 0), FetchResponseData.class))).containsExactly("first", "second", "third");
+    }
+
+    private NodeInfo oldNode() {
+        return oldLeader.broker.cluster().topology().nodes().firstEntry().getValue();
+    }
+
+    private void sendDuringTheHandover(String... messages) {
+        oldLeader.broker.holdAppends(true);
+        send(toOld, messages);
+        await("all wait for the handover", () -> oldLeader.broker.heldAppends() == messages.length);
+        oldLeader.broker.setLeader(0, OTHER_NODE);
+        oldLeader.broker.holdAppends(false);
+    }
+
+    private static void send(RawClient client, String... messages) {
+        Stream.of(messages).forEach(message -> Requests.send(client, ORDERS, 0, batch(message)));
+    }
+
+    private static List<Long> offsets(RawClient client, int answers) {
+        return Stream.generate(() -> acknowledgement(client).baseOffset()).limit(answers).toList();
+    }
+
+    private List<String> stored() {
+        return values(toNew.call(fetch(topic, 0), FetchResponseData.class));
+    }
+
+    private static RawClient java(TestServer node) {
+        var client = new RawClient(node.port);
+        client.send(
+                new ApiVersionsRequestData().setClientSoftwareName(RequestContext.JAVA_CLIENT).setClientSoftwareVersion("4"), 3);
+        client.receive(ApiVersionsResponseData.class);
+        return client;
+    }
+}
