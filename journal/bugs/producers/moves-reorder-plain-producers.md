@@ -36,7 +36,7 @@ then "second" to the new one; in the other it sent only "second". Every node has
 some time, however often it is refused first. So it is in the first too, unless a refusal makes the client send "first" ahead of it, and kafkajs retries each `send` on a timer of its own.
 
 The old leader could forward writes instead of refusing them. But these clients leave it only on a refusal, or after five minutes. So a hot partition would
-load two nodes for that long, either one's failure would bring duplicates, and the same race would come at the end. That was not built.
+load two nodes for that long, either one's failure would bring duplicates, and the same race would come at the end. That was not built at the time, but [has been since](overlapping-writes-are-forwarded.md).
 
 **Tests.** `MovingPartitionTest.librdkafkaDoesNotOvertake…`, the two after it, and `RetryGateTest`. `RetryAfterMoveTest.aProducerWithoutIdempotenceKeepsItsOrder` plays a
 client like kafkajs, and is expected to fail. Idempotence, or one request in flight, avoids it.
