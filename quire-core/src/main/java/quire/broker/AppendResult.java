@@ -10,7 +10,8 @@ import quire.model.Outcome;
  * @param earlyInEpoch the leader epoch in which the batch was refused as early, or {@link Broker#NO_EPOCH}
  * @param isDiscarded whether the batch was appended, but the next leader has gone on without it
  */
-public record AppendResult(Outcome outcome, long baseOffset, long startOffset, long searchedBytes, int earlyInEpoch, boolean isDiscarded) {
+public record AppendResult(
+        Outcome outcome, long baseOffset, long startOffset, long searchedBytes, int earlyInEpoch, boolean isDiscarded) {
     public static final AppendResult DISCARDED = new AppendResult(Outcome.NOT_LEADER, -1, -1, 0, Broker.NO_EPOCH, true);
 
     public AppendResult(Outcome outcome, long baseOffset, long startOffset) {

@@ -145,7 +145,8 @@ class OverlappingWriteTest {
         network.complete(null);
 
         assertThat(offsets(toOld, 3)).containsExactly(0L, 1L, 2L);
-        assertThat(values(toOld.call(fetch(oldTopic, 0), FetchResponseData.class))).containsExactly("first", "second", "third");
+        assertThat(values(toOld.call(fetch(oldTopic, 0), FetchResponseData.class)))
+                .containsExactly("first", "second", "third");
     }
 
     private NodeInfo oldNode() {
@@ -165,7 +166,9 @@ class OverlappingWriteTest {
     }
 
     private static List<Long> offsets(RawClient client, int answers) {
-        return Stream.generate(() -> acknowledgement(client).baseOffset()).limit(answers).toList();
+        return Stream.generate(() -> acknowledgement(client).baseOffset())
+                .limit(answers)
+                .toList();
     }
 
     private List<String> stored() {
@@ -175,7 +178,10 @@ class OverlappingWriteTest {
     private static RawClient java(TestServer node) {
         var client = new RawClient(node.port);
         client.send(
-                new ApiVersionsRequestData().setClientSoftwareName(RequestContext.JAVA_CLIENT).setClientSoftwareVersion("4"), 3);
+                new ApiVersionsRequestData()
+                        .setClientSoftwareName(RequestContext.JAVA_CLIENT)
+                        .setClientSoftwareVersion("4"),
+                3);
         client.receive(ApiVersionsResponseData.class);
         return client;
     }

@@ -296,9 +296,8 @@ public final class PartitionLocator {
 
     /** See {@link OldLeaders#whenAnswered}. */
     public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, long topic) {
-        return WatchedFuture.allOf(nodes.stream()
-                .map(node -> oldLeaders.whenAnswered(node, topic))
-                .toArray(CompletableFuture<?>[]::new));
+        return WatchedFuture.allOf(
+                nodes.stream().map(node -> oldLeaders.whenAnswered(node, topic)).toArray(CompletableFuture<?>[]::new));
     }
 
     private boolean isElectedTo(int journal) {

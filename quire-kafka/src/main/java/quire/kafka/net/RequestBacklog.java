@@ -52,7 +52,7 @@ public final class RequestBacklog {
         void look() {
             if (looksWithAllStarted < LOOKS_IN_A_ROW) {
                 boolean ignoresLast = !lastRequestsWait.isDone();
- looksWithAllStarted = ignoresLast || connection.hasStartedAll() ? looksWithAllStarted + 1 : 0;
+                looksWithAllStarted = ignoresLast || connection.hasStartedAll() ? looksWithAllStarted + 1 : 0;
                 started = connection.startedCount() - (ignoresLast ? 1 : 0);
             }
             if (!connection.isConnected()

@@ -39,7 +39,11 @@ final class ForwardedWrites {
     /** @param fingerprint by which its retry would be known, or {@link RetryStyle#NO_FINGERPRINT} */
     record Write(long topic, int partition, BatchBytes batch, long fingerprint, boolean wantsAnswer) {
         void write(ByteWriter out) {
-            out.int64(topic).int32(partition).bytes(batch.array()).int64(fingerprint).bool(wantsAnswer);
+            out.int64(topic)
+                    .int32(partition)
+                    .bytes(batch.array())
+                    .int64(fingerprint)
+                    .bool(wantsAnswer);
         }
 
         static Write read(ByteReader in) {
@@ -69,7 +73,12 @@ final class ForwardedWrites {
 
     /** @param sendsClientOn whether the asker will refuse those that have fingerprints, though they are stored */
     static byte[] question(int from, boolean sendsClientOn, List<Write> writes) {
-        return new ByteWriter().int32(KIND).int32(from).bool(sendsClientOn).list(writes, Write::write).toArray();
+        return new ByteWriter()
+                .int32(KIND)
+                .int32(from)
+                .bool(sendsClientOn)
+                .list(writes, Write::write)
+                .toArray();
     }
 
     /** Tells each write's offset. */
@@ -88,7 +97,8 @@ final class ForwardedWrites {
         });
     }
 
-    private CompletableFuture<Long> deliver(int from, Write write, ProducerConnection connection, boolean sendsClientOn) {
+    private CompletableFuture<Long> deliver(
+            int from, Write write, ProducerConnection connection, boolean sendsClientOn) {
         if (!(broker.cluster().catalog().topic(write.topic()) instanceof Topic topic)) {
             return completedFuture(DECLINED);
         }
@@ -107,7 +117,8 @@ final class ForwardedWrites {
     private CompletableFuture<Long> append(Topic topic, Write write, ProducerConnection connection) {
         // A client that is answered sends it again once the forwarder gives up.
         int timeoutMillis = write.wantsAnswer() ? 0 : UNANSWERED_TIMEOUT_MILLIS;
-        var retry = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, timeoutMillis, connection, write.wantsAnswer());
+        var retry = new RetryContext(
+                Broker.NO_EPOCH, RetryStyle.SAME_BYTES, timeoutMillis, connection, write.wantsAnswer());
         var offset = new WatchedFuture<Long>();
         write.batch().stamp(-1, -1);
         broker.produce(
@@ -116,7 +127,9 @@ final class ForwardedWrites {
                 write.batch(),
                 retry,
                 result -> offset.complete(
-                        result.outcome() == Outcome.OK ? result.baseOffset() : write.wasTurnedAway(result) ? DECLINED : FAILED));
+                        result.outcome() == Outcome.OK
+                                ? result.baseOffset()
+                                : write.wasTurnedAway(result) ? DECLINED : FAILED));
         return offset;
     }
 

@@ -1,23 +1,20 @@
 package quire.kafka.api.produce;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Broker;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.compat.ClientProfile;
 import quire.model.WatchedFuture;
-import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 
@@ -65,7 +62,8 @@ final class ForwarderWaits {
         List<Source> sources = new ArrayList<>(0);
         for (PartitionWrite write : writes) {
             if (write.mayBeForwarded() && directory.topicWith(write.partition) instanceof Topic topic) {
-                takeNodesToAwait(topic, write.partition.index()).forEach(node -> sources.add(new Source(node, topic.number())));
+                takeNodesToAwait(topic, write.partition.index())
+                        .forEach(node -> sources.add(new Source(node, topic.number())));
             }
         }
         return sources.isEmpty() ? null : await(Set.copyOf(sources), writes.getFirst(), loop);
@@ -78,14 +76,16 @@ final class ForwarderWaits {
         if (forwarders.isEmpty() && !directory.hasJustArrived(route)) {
             return List.of();
         }
-        var now = new LastWrite(route.clientEpoch(directory.topology().journal(route.journal()).epoch()), System.nanoTime());
+        var now = new LastWrite(
+                route.clientEpoch(directory.topology().journal(route.journal()).epoch()), System.nanoTime());
         LastWrite last = lastWrites.putLast(route.partitionId(), now);
         if (lastWrites.size() > MAX_AWAITED_PARTITIONS) {
             lastWrites.pollFirstEntry();
         }
         return last != null && (last.leaderEpoch() == now.leaderEpoch() || now.nanos() - last.nanos() < STAYED_NANOS)
                 ? List.of()
-                : Stream.concat(forwarders.stream(), directory.oldLeadersOf(route).stream()).toList();
+                : Stream.concat(forwarders.stream(), directory.oldLeadersOf(route).stream())
+                        .toList();
     }
 
     private CompletableFuture<Void> await(Set<Source> sources, PartitionWrite first, Executor loop) {
@@ -97,11 +97,14 @@ final class ForwarderWaits {
         // A request that has waited behind the last wait was sent before that one's delay ended.
         boolean mayHoldBytes = first.client != ClientProfile.JAVA
                 && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
-                && sources.stream().anyMatch(source -> !forwarded.forwardersOf(source.topic()).isEmpty());
+                && sources.stream()
+                        .anyMatch(source ->
+                                !forwarded.forwardersOf(source.topic()).isEmpty());
         long patienceNanos = first.wantsAnswer ? ANSWERED_PATIENCE_NANOS : UNANSWERED_PATIENCE_NANOS;
         return WatchedFuture.completedFuture(sources)
                 .thenComposeAsync(
-                        this::whenAnswered, CompletableFuture.delayedExecutor(mayHoldBytes ? NAGLES_DELAY_NANOS : 0, NANOSECONDS, loop))
+                        this::whenAnswered,
+                        CompletableFuture.delayedExecutor(mayHoldBytes ? NAGLES_DELAY_NANOS : 0, NANOSECONDS, loop))
                 .completeOnTimeout(null, patienceNanos - waitedNanos, NANOSECONDS)
                 .thenRunAsync(
                         () -> {

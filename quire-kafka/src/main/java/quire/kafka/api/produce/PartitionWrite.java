@@ -64,7 +64,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
     private byte @Nullable [] stamped;
 
     PartitionWrite(ProduceCall call, PartitionRef partition, boolean wantsAnswer) {
- this.wantsAnswer = wantsAnswer;
+        this.wantsAnswer = wantsAnswer;
         this.call = call;
         this.partition = partition;
         answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
@@ -168,7 +168,8 @@ final class PartitionWrite implements Consumer<AppendResult> {
     }
 
     ForwardedWrites.Write forForwarding(Topic itsTopic, BatchBytes present) {
-        return new ForwardedWrites.Write(itsTopic.number(), partition.index(), present, receiptFingerprint(present), wantsAnswer);
+        return new ForwardedWrites.Write(
+                itsTopic.number(), partition.index(), present, receiptFingerprint(present), wantsAnswer);
     }
 
     void noteAnswer() {

@@ -3,7 +3,6 @@ package quire.kafka.api.produce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -30,7 +29,6 @@ import quire.kafka.net.InFlightRequest;
 import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
-import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 
@@ -77,8 +75,8 @@ final class ProduceCall {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
             response.responses().add(answers);
             for (var data : topic.partitionData()) {
-                PartitionWrite write =
-                        new PartitionWrite(this, new PartitionRef(topic.name(), topic.topicId(), data.index()), wantsReply);
+                PartitionWrite write = new PartitionWrite(
+                        this, new PartitionRef(topic.name(), topic.topicId(), data.index()), wantsReply);
                 writes.add(write);
                 answers.partitionResponses().add(write.answer);
                 if (request.acks() < -1 || request.acks() > 1) {
@@ -189,7 +187,8 @@ final class ProduceCall {
                 }
                 if (write.mayBeForwarded()
                         && directory.topicWith(write.partition) instanceof Topic topic
-                        && session.forwarder(directory.broker(), exchange).canSettle(topic, write.forForwarding(topic, batch))) {
+                        && session.forwarder(directory.broker(), exchange)
+                                .canSettle(topic, write.forForwarding(topic, batch))) {
                     return tryAppend(write, batch, topic, synced);
                 }
                 write.refuse(error, null);
@@ -267,10 +266,12 @@ final class ProduceCall {
                     timeoutMillis,
                     session.connectionFor(exchange, write.client),
                     wantsReply,
-                    transaction, false);
+                    transaction,
+                    false);
             if (mayBeForwarded) {
                 session.noteForwardableWrite(exchange, topic.number(), wantsReply);
-                session.forwarder(directory.broker(), exchange).produce(topic, write.forForwarding(topic, batch), retry, write);
+                session.forwarder(directory.broker(), exchange)
+                        .produce(topic, write.forForwarding(topic, batch), retry, write);
             } else {
                 directory.broker().produce(topic, write.partition.index(), batch, retry, write);
             }
@@ -302,7 +303,8 @@ final class ProduceCall {
         int epoch =
                 route.clientEpoch(directory.topology().journal(route.journal()).epoch());
         boolean hasJustArrived = directory.hasJustArrived(route);
-        Supplier<CompletableFuture<Void>> oldLeader = () -> directory.whenNodesHaveAnswered(directory.oldLeadersOf(route), topic.number());
+        Supplier<CompletableFuture<Void>> oldLeader =
+                () -> directory.whenNodesHaveAnswered(directory.oldLeadersOf(route), topic.number());
         return hasJustArrived && directory.isStillArriving(route)
                 ? !session.gate.admitsEarly(route.partitionId(), epoch, oldLeader)
                 : !session.gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);

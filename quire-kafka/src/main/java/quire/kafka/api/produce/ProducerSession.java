@@ -1,21 +1,19 @@
 package quire.kafka.api.produce;
 
-import java.util.concurrent.CompletableFuture;
-import quire.kafka.cluster.PartitionLocator;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.ProducerConnection;
 import quire.broker.Resends;
 import quire.kafka.cluster.OldLeaders;
+import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.compat.RetryGate;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.RequestBacklog;
-import quire.model.metadata.Topic;
 
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {
@@ -36,7 +34,7 @@ final class ProducerSession {
 
     ProducerSession(Resends.Room room, GatedWriters gated, ForwardedWrites forwarded, PartitionLocator directory) {
         receipts = forwarded.receipts;
- waits = new ForwarderWaits(directory, forwarded);
+        waits = new ForwarderWaits(directory, forwarded);
         resends = new Resends<>(System::nanoTime, room);
         this.gated = gated;
     }

@@ -1,6 +1,5 @@
 package quire.kafka.api.produce;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +89,7 @@ final class WriteForwarder {
 
     /** @param overlaps whether the client has been seen to send without waiting for an answer */
     WriteForwarder(Broker broker, Executor loop, WriteReceipts receipts, BooleanSupplier overlaps) {
-this.receipts = receipts;
+        this.receipts = receipts;
         this.broker = broker;
         this.loop = loop;
         this.overlaps = overlaps;
@@ -122,7 +122,8 @@ this.receipts = receipts;
 
     private boolean mayForward(Write write, int leader) {
         Topology topology = broker.cluster().topology();
-        boolean suitsClient = !write.wantsAnswer() || (overlaps.getAsBoolean() && broker.cluster().versions().allows(2));
+        boolean suitsClient = !write.wantsAnswer()
+                || (overlaps.getAsBoolean() && broker.cluster().versions().allows(2));
         return suitsClient
                 && broker.servingState() == ServingState.SERVING
                 && topology.node(broker.nodeId()) instanceof NodeInfo own
@@ -135,14 +136,19 @@ this.receipts = receipts;
 
     /** Forwarding needs no disk. */
     private boolean mayKeepClients(NodeInfo own) {
-        return own.mayLead() || (own.condition().isOfDisk() && broker.cluster().topology().takesWork(own.id()));
+        return own.mayLead()
+                || (own.condition().isOfDisk() && broker.cluster().topology().takesWork(own.id()));
     }
 
     /** Nobody unless it is running. */
     private int leaderOf(Topic topic, Write write) {
         Routing routing = broker.cluster().routing();
-        int leader = routing.topology().journal(routing.routes().of(topic, write.partition()).journal()).leader();
-        return routing.topology().node(leader) instanceof NodeInfo node && node.isRunning() ? leader : JournalRow.NOBODY;
+        int leader = routing.topology()
+                .journal(routing.routes().of(topic, write.partition()).journal())
+                .leader();
+        return routing.topology().node(leader) instanceof NodeInfo node && node.isRunning()
+                ? leader
+                : JournalRow.NOBODY;
     }
 
     private void giveToEngine(Pending pending) {
@@ -192,7 +198,8 @@ this.receipts = receipts;
                             .filter(some -> some.getKey() != JournalRow.NOBODY)
                             .map(some -> ask(some.getKey(), some.getValue()))
                             .toArray(CompletableFuture<?>[]::new))
-                    .whenCompleteAsync((_, _) -> onAnswers(round.values().stream().allMatch(List::isEmpty)), loop);
+                    .whenCompleteAsync(
+                            (_, _) -> onAnswers(round.values().stream().allMatch(List::isEmpty)), loop);
         }
     }
 
@@ -233,7 +240,9 @@ this.receipts = receipts;
     private CompletableFuture<Void> ask(int leader, List<Pending> some) {
         boolean sendsClientOn = !broker.cluster().topology().mayLead(broker.nodeId());
         byte[] question = ForwardedWrites.question(
-                broker.nodeId(), sendsClientOn, some.stream().map(one -> one.write).toList());
+                broker.nodeId(),
+                sendsClientOn,
+                some.stream().map(one -> one.write).toList());
         return broker.askFrontEnd(leader, question)
                 .thenAcceptAsync(
                         answer -> answer.map(ByteReader::new)

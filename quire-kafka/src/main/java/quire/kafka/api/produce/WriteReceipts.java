@@ -38,7 +38,8 @@ final class WriteReceipts {
     }
 
     synchronized void add(long partitionId, long fingerprint, long offset) {
-        kept.computeIfAbsent(new Batch(partitionId, fingerprint), _ -> new Offsets(new ArrayDeque<>(1), nanos.getAsLong()))
+        kept.computeIfAbsent(
+                        new Batch(partitionId, fingerprint), _ -> new Offsets(new ArrayDeque<>(1), nanos.getAsLong()))
                 .unclaimed()
                 .add(offset);
         count++;
@@ -63,7 +64,8 @@ final class WriteReceipts {
 
     private synchronized void forgetOld() {
         while (count > MAX_KEPT
-                || (count > 0 && nanos.getAsLong() - kept.firstEntry().getValue().sinceNanos() > KEPT_NANOS)) {
+                || (count > 0
+                        && nanos.getAsLong() - kept.firstEntry().getValue().sinceNanos() > KEPT_NANOS)) {
             count -= kept.pollFirstEntry().getValue().unclaimed().size();
         }
     }

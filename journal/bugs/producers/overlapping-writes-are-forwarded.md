@@ -1,0 +1,38 @@
+# A change of leader reordered Java and kafkajs without idempotence
+<!-- index: Producers | the old leader now forwards overlapping writes, wherever it is still running -->
+
+**Found by** measurements of [clients during a move](../../decisions/clients-during-a-move.md). [An earlier fix](moves-reorder-plain-producers.md) covered only librdkafka.
+
+**Cause.** These clients retry each refused batch by itself, and send newer ones meanwhile. No refusal makes them go back, so the batches must be stored in the order in which they reached the old leader.
+
+| option | verdict |
+|---|---|
+| **Forward, and acknowledge** | Built, for an old leader that may keep clients. Nothing is refused, and the client leaves at its next refresh of metadata |
+| **Forward, refuse, and answer the retry from a receipt** | Built, for Java and an old leader that must shed its clients. Its retry has the very same bytes |
+| Receipts at every change | Clients would leave sooner. But a second change before the retry stores the batch twice, and moves can follow each other closely |
+| Receipts for kafkajs | It partitions a `send` afresh for each retry, so a message without a key would be stored in two partitions. It also stamps new times, so a new message with the same content would pass for a retry |
+| Close the connection at a quiet moment | There is none that a node can know of. Java then queues its unanswered batches in reverse |
+| Forward for every client | One that awaits each answer is safe already, and should leave at once. librdkafka has its gate |
+
+The new leader holds a connection's first write until the old one has answered what it has. That wait was there for `acks=0`, and had three faults. It was made for each partition in turn.
+Two nodes that had exchanged partitions could wait for each other. And a partition that came back took new writes ahead of those still on their way.
+
+**Measured** on three nodes, one run of each build. Java sent to six partitions every 3 ms, and kafkajs to three every 10 ms without awaiting. There were two of each, which refreshed their metadata every 5 minutes and every 4 s.
+These are the places where a partition's messages stepped back. No message failed, was lost or was stored twice.
+
+| event | Java before | after | kafkajs before | after |
+|---|--:|--:|--:|--:|
+| Twelve moves by an operator | 38 | 0 | 163 | 0 |
+| A restarted node takes its journals back | 0 | 0 | 11 | 0 |
+| Maintenance, and its end | 24 | 0 | 75 | 55 |
+| SIGTERM | 21 | 0 | 38 | 23 |
+| A node that keeps freezing is demoted | 15 | 0 | 66 | 120 |
+
+A first version had two steps back for Java in the moves. We inferred that a connection which had stayed at a node was made to wait when its partition came back, and so passed for one that had been to the new leaders. Such a connection no longer waits.
+
+**Cost.** For up to five minutes after a change, such a producer's writes take a second hop, at 1 MiB for each round trip, and depend on both nodes. A round that takes over 3 s is refused in doubt.
+A new connection's first write to a partition that has just arrived waits about 30 ms. With `retries=0`, Java is told `NOT_LEADER_OR_FOLLOWER` of a batch that is stored, as it can be at any failover.
+
+**Left.** kafkajs at a stop, in maintenance, and at a demotion that isn't for the disk. Any client at a failure. A producer whose requests overlap for the first time just after a refusal.
+
+**Tests.** `OverlappingWriteTest`, `WriteReceiptsTest`, `ForwardedWriteTest.aNodeThatIsDemotedForItsDisk…`.
