@@ -10,5 +10,7 @@ A later search found the true size. But the start was the same, so nothing seeme
 
 **Left at first.** Until such a search or the next cleaning, both counts included the deleted messages. That was listed as a known issue.
 
-**Second fix.** While a copy's start is unconfirmed, its leader asks for that search itself. It costs one look into the index for each trim of a copy. A failover in the milliseconds between the confirmation and a slower search still leaves the old size.
+**Second fix.** While a copy's start is unconfirmed, its leader asks for that search itself. It costs one look into the index for each trim of a copy. A failover between the confirmation and a slower search, or a lost answer, still left the old size.
+
+**Third fix.** The leader commits a copy's confirmation only once a search has agreed with its listed size. Until then the work is still due, for any leader.
 `CompactionTest.messagesThatAreDeletedDuringACleaning…` shows it.

@@ -27,6 +27,6 @@ failover can't leave a batch without it. Only idempotent batches of several mess
 A forgotten producer's batch with a fresh timestamp used to skip the old parts of the archive. Now only those two clients' batches do. Dropping the shortcut for them too would have had new
 producers read a day's archive, since nodes give out ids from blocks that interleave.
 
-**What is left.** Another library's compressed and restamped retry, from before its last five batches, is told "out of order" though it is stored.
+Two kinds of retry [still went unrecognised](retries-that-the-header-hides.md).
 
 **Tests.** `KafkajsLostAnswerTest`, `SequencerTest` and `BatchCopyTest`. In the simulator's schedules every other producer has digests.

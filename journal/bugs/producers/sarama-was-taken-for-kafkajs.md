@@ -9,8 +9,17 @@
 
 **Fix.** A client that hasn't greeted is not taken for kafkajs if it has Sarama's default client id, or its default timeout of 10 s, where kafkajs has 30 s. It is then held to its sequences, as on Kafka.
 
-**What is left.** Nothing else in their Produce requests differs. A Sarama below `Version` 2.4 that has changed both of those defaults is still taken for kafkajs.
-A kafkajs with its own client id and `timeout: 10000` is treated as on Kafka, by the nodes that it hasn't greeted. The fix wasn't run against Sarama itself.
+**Second fix.** Nothing else in their Produce requests differs, so a Sarama that had changed both defaults was still taken for kafkajs. But Sarama asks for its producer id with a timeout of 0, and kafkajs with 60 s.
+Such a request, in a version that an old Sarama sends, now gets epoch 1 instead of 0. kafkajs never raises its epoch outside transactions, so any node can tell their batches apart, with no memory. It was read from Sarama's source, and not run against it.
 
-**Test.** `ProduceTest.aClientWithSaramasTimeout…`.
-What is left has two tests that are expected to fail, `anOldSaramaWithItsOwnClientId…` and `kafkajsWithItsOwnClientId…`. No further fix has been tried.
+**No one rule is safe for both.** Say that message A is stored, and then A and B come under its sequence. From Sarama that is a retry, and from kafkajs it may be a new send.
+
+| Rule | Harm |
+|---|---|
+| Store both | Sarama's A is there twice |
+| Refuse it if the first messages are alike | A kafkajs that sends equal messages offers that sequence for ever |
+| Store only B | kafkajs's second A is lost |
+
+**What is left.** A kafkajs with its own client id and `timeout: 10000` is treated as on Kafka, by the nodes that it hasn't greeted. The rule about the timeout stays for a Sarama that got its id from 0.2.0.
+
+**Tests.** `ProduceTest.aClientWithSaramasTimeout…` and `anOldSaramaWithItsOwnClientId…`. `kafkajsWithItsOwnClientId…` shows what is left, and is expected to fail.

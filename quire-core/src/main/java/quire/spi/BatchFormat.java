@@ -53,6 +53,9 @@ public interface BatchFormat {
 
     Records open(BatchBytes batch);
 
+    /** Of a batch's keys, values and headers, as its producer wrote it. See {@link quire.model.RetryStyle#fingerprint}. */
+    long fingerprintOfMessages(BatchBytes batch);
+
     /**
      * Builds one batch of some of a source's records, compressed as tightly as it must be. Null if it would still be too large.
      *

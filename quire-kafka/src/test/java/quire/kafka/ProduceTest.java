@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
@@ -397,11 +399,13 @@ class ProduceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only those two defaults tell its requests from kafkajs's",
-            withExceptions = AssertionError.class)
     void anOldSaramaWithItsOwnClientIdAndTimeoutIsNotTakenForKafkajs() {
-        client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(5_000), 7);
+        client.send(new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(0), 1);
+        var granted = client.receive(InitProducerIdResponseData.class);
+        var records = MemoryRecords.withIdempotentRecords(Compression.NONE, granted.producerId(), granted.producerEpoch(), 0, Requests.records("paid"));
+        records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(0));
+
+        client.send(produce(ORDERS, 0, records).setTimeoutMs(5_000), 7);
         Requests.outcome(client);
 
         assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();

@@ -65,9 +65,7 @@ class RewrittenRetryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Such a client may restamp it, so only its stored header is remembered",
-            withExceptions = AssertionError.class)
+    
     void anUnknownClientsLoneMessageIsARepeatThoughASettingHasChangedSinceItsOriginal() {
         judge("paid");
 

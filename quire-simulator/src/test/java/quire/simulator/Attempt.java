@@ -34,7 +34,11 @@ public final class Attempt {
 
         /** Every other producer is one whose batches of several messages the front end would digest. */
         long fingerprint() {
-            return records > 1 && producerId % 2 == 1 ? (long) text.hashCode() << 32 | 1 : RetryStyle.NO_FINGERPRINT;
+            return records > 1 && producerId % 2 == 1 ? fingerprintOf(text) : RetryStyle.NO_FINGERPRINT;
+        }
+
+        static long fingerprintOf(String text) {
+            return (long) text.hashCode() << 32 | 1;
         }
 
         public static Content plain(String text) {

@@ -44,6 +44,11 @@ final class SimulatedFormat implements BatchFormat {
     }
 
     @Override
+    public long fingerprintOfMessages(BatchBytes batch) {
+        return Attempt.Content.fingerprintOf(Attempt.textIn(batch.array()));
+    }
+
+    @Override
     public @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes) {
         List<KeyedRecord> all = recordsIn(source.array());
         List<KeyedRecord> records =

@@ -55,6 +55,22 @@ class OldRetryTest {
         }
     }
 
+    @Test
+    void aCompressedRetryWithNewTimesIsConfirmedHoweverManyBatchesHaveOvertakenIt() {
+        cluster.createTopic(TOPIC, 1);
+        NodeProcess leader = cluster.leaderOf(TOPIC, 0);
+        Compression gzip = Compression.gzip().build();
+        try (var connection = new RawConnection(leader.host(), leader.port())) {
+            for (int sequence = 0; sequence < 20; sequence += 2) {
+                assertThat(send(connection, stamped(gzip, sequence, "paid", 1), 9).baseOffset()).isEqualTo(sequence);
+            }
+
+            assertThat(send(connection, stamped(gzip, 2, "paid", 900), 9).baseOffset()).isEqualTo(2);
+            assertThat(send(connection, stamped(gzip, 2, "owed", 1), 9).errorCode())
+                    .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+        }
+    }
+
     private static void aRetryWithNewTimesIsConfirmedAndOtherMessagesAreNot(RawConnection connection, long offset) {
         assertThat(send(connection, stamped(21, "paid", 1), 9).baseOffset()).isEqualTo(offset);
         assertThat(send(connection, stamped(21, "paid", 900), 9).baseOffset()).isEqualTo(offset);
@@ -68,10 +84,13 @@ class OldRetryTest {
     }
 
     private static MemoryRecords stamped(int sequence, String value, long secondTime) {
+        return stamped(Compression.NONE, sequence, value, secondTime);
+    }
+
+    private static MemoryRecords stamped(Compression codec, int sequence, String value, long secondTime) {
         byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
         return MemoryRecords.withIdempotentRecords(
-                Compression.NONE,
-                SLOW_PRODUCER,
+                codec, SLOW_PRODUCER,
                 (short) 0,
                 sequence,
                 new SimpleRecord(0, bytes),

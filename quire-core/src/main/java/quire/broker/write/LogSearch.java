@@ -1,5 +1,7 @@
 package quire.broker.write;
 
+import quire.spi.CleanerHost;
+import quire.model.RetryStyle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -27,18 +29,30 @@ final class LogSearch implements Search {
     private final Topic topic;
     private final Route route;
     private final Predicate<BatchBytes> isWanted;
+    private final CleanerHost inflater;
+    private final int recordCount;
+    private final boolean hasDigest;
+    private final boolean isCompressed;
+
     /** Latest first, though the log reads only forwards within each. */
     private final ArrayDeque<Range> unread = new ArrayDeque<>();
 
     private @Nullable BatchBytes found;
+ private @Nullable BatchBytes undigested;
     private OptionalInt foundMessages = OptionalInt.empty();
-    private long bytesRead;
+    private long foundFingerprint = RetryStyle.NO_FINGERPRINT;
+private long bytesRead;
     /** Let go of once it is done, since a search is kept for minutes. */
     private @Nullable CompletableFuture<List<CommittedBatch>> reading;
 
     private long readingFrom;
 
-    private LogSearch(ProducedBatch write) {
+    private LogSearch(ProducedBatch write, CleanerHost inflater) {
+        RetryStyle style = write.retry().style();
+        this.inflater = inflater;
+        this.recordCount = write.batch().recordCount();
+        this.hasDigest = style.restamps() && style.fingerprint() != RetryStyle.NO_FINGERPRINT;
+        this.isCompressed = RecordFingerprint.isCompressed(write.batch());
         this.topic = write.topic();
         this.route = write.route();
         this.isWanted = holdsSequenceOf(write.batch());
@@ -49,8 +63,7 @@ final class LogSearch implements Search {
      *
      * @param latestOffset where it is if nobody else wrote to the partition; other writers make it earlier
      */
-    static LogSearch forOriginal(ProducedBatch repeat, long latestOffset) {
-        var search = new LogSearch(repeat);
+    static LogSearch forOriginal(ProducedBatch repeat, long latestOffset, CleanerHost inflater) { var search = new LogSearch(repeat, inflater);
         for (long end = latestOffset + 1, step = FIRST_STEP_BACK; end > 0; end -= step, step *= 2) {
             search.unread.add(new Range(end - step, end));
         }
@@ -79,12 +92,14 @@ final class LogSearch implements Search {
 
     /** The header of what it has found, if that is this batch's original. */
     @Nullable
-    BatchBytes originalOf(BatchBytes batch) {
+    BatchBytes originalOf(ProducedBatch write) {
+ BatchBytes batch = write.batch();
         boolean isCopy = found != null
                 && batch.baseSequence() == found.baseSequence()
                 && batch.recordCount() == found.recordCount()
                 && (batch.isCopyOf(found.fingerprint())
-                        || (foundMessages.isPresent() && foundMessages.equals(RecordFingerprint.checksum(batch))));
+                        || (foundFingerprint != RetryStyle.NO_FINGERPRINT && foundFingerprint == write.retry().style().fingerprint())
+|| (foundMessages.isPresent() && foundMessages.equals(RecordFingerprint.checksum(batch))));
         return isCopy ? found : null;
     }
 
@@ -97,7 +112,17 @@ final class LogSearch implements Search {
     public CompletableFuture<Void> runLeg(LedJournal led, Executor engine) {
         var leg = new WatchedFuture<Void>();
         readOn(led, engine, bytesRead + LEG_BYTES, leg);
-        return leg;
+        return leg.thenCompose(_ -> digestIfCompressed(engine));
+    }
+
+    /** The engine has no time to inflate a batch. */
+    private CompletableFuture<Void> digestIfCompressed(Executor engine) {
+        if (!(undigested instanceof BatchBytes batch)) {
+            return WatchedFuture.completedFuture(null);
+        }
+        undigested = null;
+        return WatchedFuture.supplyAsync(() -> inflater.format().fingerprintOfMessages(batch), inflater.worker())
+                .thenAcceptAsync(fingerprint -> foundFingerprint = fingerprint, engine);
     }
 
     private void readOn(LedJournal led, Executor engine, long byteLimit, CompletableFuture<Void> leg) {
@@ -168,6 +193,8 @@ final class LogSearch implements Search {
         if (isWanted.test(batch)) {
             found = new BatchBytes(Arrays.copyOf(batch.array(), BatchBytes.HEADER_BYTES));
             foundMessages = RecordFingerprint.checksum(batch);
+            foundFingerprint = RetryStyle.NO_FINGERPRINT;
+            undigested = hasDigest && batch.recordCount() == recordCount && (isCompressed || RecordFingerprint.isCompressed(batch)) ? batch : null;
         }
     }
 }

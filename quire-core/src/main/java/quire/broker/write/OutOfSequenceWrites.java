@@ -1,5 +1,6 @@
 package quire.broker.write;
 
+import quire.spi.CleanerHost;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
@@ -16,13 +17,15 @@ final class OutOfSequenceWrites {
     private final LedJournal led;
     private final BatchSource archives;
     private final LogSearches searches;
-    private final Telemetry telemetry;
+    private final CleanerHost inflater;
+private final Telemetry telemetry;
 
-    OutOfSequenceWrites(LedJournal led, BatchSource archives, LogSearches searches, Telemetry telemetry) {
+    OutOfSequenceWrites(LedJournal led, BatchSource archives, LogSearches searches, CleanerHost inflater, Telemetry telemetry) {
         this.led = led;
         this.archives = archives;
         this.searches = searches;
-        this.telemetry = telemetry;
+        this.inflater = inflater;
+this.telemetry = telemetry;
     }
 
     /** Only in this epoch: in between, it may have sent an earlier batch to another leader. */
@@ -57,7 +60,7 @@ final class OutOfSequenceWrites {
                 write,
                 Key.ofOriginal(write),
                 LogSearch.class,
-                () -> LogSearch.forOriginal(write, repeat.latestOffset()),
+                () -> LogSearch.forOriginal(write, repeat.latestOffset(), inflater),
                 (searched, search) -> {
                     if (searched.retry().style().reusesSequences()) {
                         confirmOrJudgeAgain(searched, search, judgeAgain);
@@ -68,7 +71,7 @@ final class OutOfSequenceWrites {
     }
 
     private void confirmOrJudgeAgain(ProducedBatch write, LogSearch search, Consumer<ProducedBatch> judgeAgain) {
-        if (search.originalOf(write.batch()) instanceof BatchBytes original) {
+        if (search.originalOf(write) instanceof BatchBytes original) {
             confirm(write, original);
         } else if (search.isFinished()) {
             judgeAgain.accept(write);
@@ -85,14 +88,14 @@ final class OutOfSequenceWrites {
         return !searches.isEmpty()
                 && searches.get(write.topic().tenant(), Key.ofOriginal(write)) instanceof LogSearch search
                 && search.isFinished()
-                && search.originalOf(write.batch()) == null;
+                && search.originalOf(write) == null;
     }
 
     private void answerAfterLeg(ProducedBatch write, LogSearch search, Sequencer.OldRepeat repeat) {
         boolean isMissing = search.found() == null;
         // Neither "stored" nor "out of order" would be known to be true.
         boolean isUnknowable = isMissing && repeat.wasEvicted() && LogSearch.startOfOriginals(led, write.pieceId()) > 0;
-        if (search.originalOf(write.batch()) instanceof BatchBytes original) {
+        if (search.originalOf(write) instanceof BatchBytes original) {
             confirm(write, original);
         } else if (isMissing && repeat.isCertain()) {
             write.done().accept(new AppendResult(Outcome.ALREADY_STORED, -1, -1));

@@ -140,7 +140,7 @@ final class CleaningPass {
         var scan = new KeyScan(before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest);
         long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
         var survivors =
-                new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo());
+                new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo(), cleansAroundJobs);
         return recallLeftovers(survivors).thenCompose(_ -> scanKeys(scan)).thenCompose(_ -> copy(scan, survivors));
     }
 

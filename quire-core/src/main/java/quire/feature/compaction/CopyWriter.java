@@ -1,5 +1,7 @@
 package quire.feature.compaction;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -26,15 +28,14 @@ import quire.spi.CleanerHost;
  * </pre>
  *
  * <p>Each batch starts where the one before ended, so storage sees no gap. Each ends on a record, since clients stall on a reply
- * that has none at or after their offset. Where survivors lie further apart than a batch can span, or one is too large to be
- * encoded anew, another copy begins.
+ * that has none at or after their offset. Where survivors lie further apart than a batch can span, another copy begins. A batch with a
+ * survivor that is too large to be encoded anew is kept as it is, and a marker of no producer spans the offsets before it.
  */
 final class CopyWriter {
     /** The most that a record takes besides its key, value and headers. */
     private static final int RECORD_OVERHEAD_BYTES = 21;
 
-    /** The rest of the ids are left for the next pass, and for gaps. */
-    private static final int MAX_COPIES_FOR_SIZE = PieceIds.COPY_SLOTS / 4;
+    private static final Marker FILLER = new Marker(-1, -1, true);
 
     private final long partitionId;
 
@@ -85,7 +86,8 @@ final class CopyWriter {
             for (CommittedBatch batch : batches) {
                 BatchBytes bytes = batch.bytes();
                 if (bytes.isMarker() && bytes.endOffset() == endOffset) {
-                    endWith(bytes, entries);
+                    // No other marker survives.
+ addMarker(Marker.in(bytes), endOffset - 1, bytes.leaderEpoch(), entries);
                 } else if (!bytes.isMarker() && !aborts.cover(bytes)) {
                     addSurvivors(bytes, from, entries);
                 } else if (!bytes.isMarker()) {
@@ -126,8 +128,10 @@ final class CopyWriter {
         leapIfOutOfReach(firstOffset, lastOffset);
         if (bytes <= sharedBytes) {
             addToShared(source, kept, entries);
+        } else if (encodeApart(source, kept, 0, kept.length(), baseOffset) instanceof List<BatchBytes> parts) {
+            parts.forEach(part -> append(part, entries));
         } else {
-            addApart(source, kept, 0, kept.length(), entries);
+            addWhole(source, kept, entries);
         }
     }
 
@@ -145,38 +149,56 @@ final class CopyWriter {
         }
     }
 
-    /** They are divided only as far as they must be, since records that were compressed together may be far larger apart. */
-    private void addApart(BatchBytes source, BitSet kept, int from, int to, List<Payload> entries) {
+    /** They are divided only as far as they must be, since records that were compressed together may be far larger apart. Null if one is too large alone. */
+ private @Nullable List<BatchBytes> encodeApart(BatchBytes source, BitSet kept, int from, int to, long base) {
         int first = kept.nextSetBit(from);
         int last = kept.previousSetBit(to - 1);
         IntPredicate wanted = index -> index >= first && index <= last && kept.get(index);
-        BatchBytes batch = format.select(source, wanted, baseOffset, Math.max(maxBytes, source.length()));
+        BatchBytes batch = format.select(source, wanted, base, Math.max(maxBytes, source.length()));
         if (batch == null && first == last) {
-            if (source.baseOffset() > baseOffset && copies.size() < MAX_COPIES_FOR_SIZE) {
-                // At its own base offset, a record takes no more room than it did.
-                baseOffset = source.baseOffset();
-            }
-            batch = format.select(source, wanted, baseOffset, BatchBytes.MAX_BYTES);
+            batch = format.select(source, wanted, base, BatchBytes.MAX_BYTES);
         }
         if (batch != null) {
-            append(batch, entries);
-        } else if (first < last) {
-            int middle = first + (last - first + 1) / 2;
-            addApart(source, kept, first, middle, entries);
-            addApart(source, kept, middle, to, entries);
-        } else {
+            return List.of(batch);
+        }
+        int middle = first + (last - first + 1) / 2;
+        return first < last
+                        && encodeApart(source, kept, first, middle, base) instanceof List<BatchBytes> head
+                        && encodeApart(source, kept, middle, to, head.getLast().endOffset()) instanceof List<BatchBytes> tail
+                ? Stream.concat(head.stream(), tail.stream()).toList()
+                : null;
+    }
+
+    /** Unchanged, it takes no more room than it did. */
+    private void addWhole(BatchBytes source, BitSet kept, List<Payload> entries) {
+        boolean overlaps = source.endOffset() > endOffset || (!copies.isEmpty() && source.baseOffset() < copies.getLast().endOffset());
+        if (overlaps || !leaveOthersOver(source, kept)) {
             throw new StepFailedException("compressed anew, a message of the batch at offset %d is too large to store"
                     .formatted(source.baseOffset()));
         }
+        if (source.baseOffset() > baseOffset) {
+            addMarker(FILLER, source.baseOffset() - 1, source.leaderEpoch(), entries);
+        }
+        baseOffset = source.baseOffset();
+        append(Objects.requireNonNull(format.select(source, _ -> true, baseOffset, BatchBytes.MAX_BYTES)), entries);
     }
 
-    /** No other marker survives. */
-    private void endWith(BatchBytes marker, List<Payload> entries) {
+    private boolean leaveOthersOver(BatchBytes source, BitSet kept) {
+        try (Records records = format.open(source)) {
+            for (int index = 0; records.next(); index++) {
+                if (!kept.get(index) && !survivors.tryLeaveOver(records)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private void addMarker(Marker marker, long offset, int leaderEpoch, List<Payload> entries) {
         finishBatch(entries);
-        long offset = marker.endOffset() - 1;
         leapIfOutOfReach(offset, offset);
-        BatchBytes batch = Marker.in(marker).toBatchAfter((int) (offset - baseOffset));
-        batch.stamp(baseOffset, marker.leaderEpoch());
+        BatchBytes batch = marker.toBatchAfter((int) (offset - baseOffset));
+        batch.stamp(baseOffset, leaderEpoch);
         append(batch, entries);
     }
 

@@ -7,7 +7,7 @@ import quire.spi.BatchFormat.KeyDigest;
 import quire.spi.BatchFormat.Records;
 
 /**
- * Decides which records one pass keeps. Those that stay only because a queue needs them are <b>leftovers</b>. The next pass reads
+ * Decides which records one pass keeps. Those that stay only because a queue needs them, or their batch can't be divided, are <b>leftovers</b>. The next pass reads
  * their keys again, since they must go in the end, and no tombstone may go before them.
  */
 final class Survivors {
@@ -15,6 +15,7 @@ final class Survivors {
     private final QueuedJobs jobs;
     private final long tombstonesFrom;
     private final long earlierLeftoversTo;
+ private final boolean mayLeaveOver;
 
     /** There was no room for the keys of the earlier leftovers from here on. */
     private long unjudgedFrom = Long.MAX_VALUE;
@@ -23,11 +24,12 @@ final class Survivors {
     private long leftoversTo;
     private long lastTombstone = Cleaning.NO_TOMBSTONE;
 
-    Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo) {
+    Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo, boolean mayLeaveOver) {
         this.latest = latest;
         this.jobs = jobs;
         this.tombstonesFrom = tombstonesFrom;
         this.earlierLeftoversTo = earlierLeftoversTo;
+this.mayLeaveOver = mayLeaveOver;
     }
 
     /** For the cleaned batches from the first leftover on, before any uncleaned key is noted. */
@@ -64,11 +66,21 @@ final class Survivors {
             jobs.noteRemoved(offset);
             return false;
         }
-        noteLeftover(offset);
-        if (key != null) {
+        leaveOver(record);
+        return true;
+    }
+
+    /** For a record that it didn't include, but that can't be taken out of its batch. Before the next batch's are judged. */
+    boolean tryLeaveOver(Records record) {
+        leaveOver(record);
+        return mayLeaveOver;
+    }
+
+    private void leaveOver(Records record) {
+        noteLeftover(record.offset());
+        if (record.key() instanceof KeyDigest key) {
             latest.markLeftOver(key);
         }
-        return true;
     }
 
     /** Aborted records never survive. */

@@ -15,7 +15,11 @@ public final class RecordFingerprint {
 
     /** The engine has no time to inflate a batch, and {@link BatchBytes#isCopyOf} sees through a single message's new time. */
     public static boolean areWorthComparing(BatchBytes batch) {
-        return batch.recordCount() > 1 && (batch.array()[CODEC_AT] & CODEC_BITS) == 0;
+        return batch.recordCount() > 1 && !isCompressed(batch);
+    }
+
+    public static boolean isCompressed(BatchBytes batch) {
+        return (batch.array()[CODEC_AT] & CODEC_BITS) != 0;
     }
 
     /** Of a whole batch's keys, values and headers. Empty unless they {@link #areWorthComparing}. */

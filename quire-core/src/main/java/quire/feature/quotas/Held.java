@@ -24,6 +24,11 @@ public record Held(long groups, long members, long bytes) {
         return new Held(groups + more.groups, members + more.members, bytes + more.bytes);
     }
 
+    /** By how much it exceeds another in each respect, if at all. */
+    Held beyond(Held other) {
+        return new Held(Math.max(0, groups - other.groups), Math.max(0, members - other.members), Math.max(0, bytes - other.bytes));
+    }
+
     void write(ByteWriter out) {
         out.int64(groups).int64(members).int64(bytes);
     }

@@ -1,5 +1,7 @@
 package quire.feature.quotas;
 
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.JournalRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ import quire.spi.PeerCalls.Patience;
 
 /**
  * Keeps every other node told of what this one's {@link GroupHoldings} have announced, and adds up what they tell. A node that
- * is down doesn't count, since others load its groups.
+ * is down counts only while others load its groups: see {@link GroupsInTransit}.
  */
 public final class HoldingsExchange implements NodeService, GroupHoldings.Peers {
     private static final Patience PATIENCE = Patience.once(1000);
@@ -52,12 +54,21 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         boolean counts() {
             return isRunning && incarnation == incarnationHeard;
         }
+
+        Held countedOf(String tenant) {
+            return counts() ? holdings.getOrDefault(tenant, Held.NOTHING) : Held.NOTHING;
+        }
     }
 
     private final NodeContext node;
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
     private final ConcurrentNavigableMap<String, CompletableFuture<Held>> toCount = new ConcurrentSkipListMap<>();
     private final AtomicBoolean isRoundDue = new AtomicBoolean();
+    private final GroupsInTransit inTransit = new GroupsInTransit();
+
+    /** By journal of groups, its leader. */
+    private final Map<Integer, Integer> coordinators = new HashMap<>();
+
     private GroupHoldings holdings;
     private Predicate<String> isSettled = _ -> true;
     private Topology topology = Topology.EMPTY;
@@ -109,6 +120,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     @Override
     public void onMetadata() {
+ followCoordinators();
         if (topology.nodes().equals(node.cluster().topology().nodes())) {
             return;
         }
@@ -116,17 +128,32 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         limitsReviewed = -1;
         topology.nodes().keySet().forEach(id -> peers.computeIfAbsent(id, _ -> new Peer()));
         peers.remove(node.config().self().node());
-        peers.forEach((id, peer) -> follow(topology.node(id), peer));
+        peers.forEach((id, peer) -> follow(id, topology.node(id), peer));
     }
 
-    private void follow(@Nullable NodeInfo row, Peer peer) {
+    private void followCoordinators() {
+        for (JournalRow row : node.cluster().topology().journals()) {
+            if (row.kind() == JournalKind.GROUPS && coordinators.put(row.id(), row.leader()) instanceof Integer former && former != row.leader()) {
+                if (former == node.config().self().node()) {
+                    inTransit.noteDeparture(former, holdings.announced);
+                } else if (peers.get(former) instanceof Peer peer && peer.counts()) {
+                    inTransit.noteDeparture(former, peer.holdings);
+                }
+            }
+        }
+    }
+
+    private void follow(int id, @Nullable NodeInfo row, Peer peer) {
         boolean counted = peer.counts();
         peer.isRunning = row != null && row.isRunning();
         if (row != null && row.member().incarnation() != peer.incarnation) {
             peer.incarnation = row.member().incarnation();
             peer.untold.addAll(holdings.announced.keySet());
         }
-        if (counted != peer.counts()) {
+        if (counted && !peer.counts()) {
+ inTransit.noteDeparture(id, peer.holdings);
+}
+if (counted != peer.counts()) {
             peer.holdings.keySet().forEach(this::addUp);
         }
     }
@@ -134,6 +161,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     @Override
     public void tick() {
         rounds = 0;
+ inTransit.tick().forEach(this::addUp);
         reviewLimits();
         announce();
         if (!toCount.isEmpty()) {
@@ -161,7 +189,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
             changed.add(tenant);
         }
         // One that changed again meanwhile may have been compared with its last announcement.
-        changed.forEach(holdings::review);
+        changed.forEach(this::addUp);
         peers.forEach((id, peer) -> {
             peer.untold.addAll(changed);
             if (peer.isRunning && !peer.isBeingTold && !peer.untold.isEmpty()) {
@@ -212,12 +240,8 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     }
 
     private void addUp(String tenant) {
-        holdings.setElsewhere(
-                tenant,
-                peers.values().stream()
-                        .filter(Peer::counts)
-                        .map(peer -> peer.holdings.getOrDefault(tenant, Held.NOTHING))
-                        .reduce(Held.NOTHING, Held::plus));
+        Held moving = inTransit.of(tenant, id -> peers.get(id) instanceof Peer peer ? peer.countedOf(tenant) : holdings.announced.getOrDefault(tenant, Held.NOTHING));
+        holdings.setElsewhere(tenant, peers.values().stream().map(peer -> peer.countedOf(tenant)).reduce(moving, Held::plus));
     }
 
     /** All the refusals of one tick share a question to each node that has announced something of their tenants. */

@@ -1,5 +1,7 @@
 package quire.feature.retention;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +24,19 @@ import quire.spi.JournalContext;
 
 /** Commits, in the open pieces' journal, what the journals of their earlier pieces have answered. */
 final class HistoryTrimmer {
-    private final JournalContext journal;
+    private static final int MAX_MEASURED = 4096;
+
+private final JournalContext journal;
     private final Catalog catalog;
     private final LimitCheck limitCheck;
     private final AwaitedLetters letters;
 
+
+    /** Cleaned copies whose listed size a search has confirmed. One that is forgotten is searched again. */
+    private final SequencedSet<ListedPiece> measured = new LinkedHashSet<>();
+
     HistoryTrimmer(JournalContext journal, Catalog catalog, LimitCheck limitCheck, AwaitedLetters letters) {
-        this.letters = letters;
+ this.letters = letters;
         this.limitCheck = limitCheck;
         this.journal = journal;
         this.catalog = catalog;
@@ -80,6 +88,9 @@ final class HistoryTrimmer {
         if (!query.isForRetention()
                 && location.startOffset() == row.startOffset()
                 && location.bytesLeft() == row.retainedBytes()) {
+            if (row.isCopy() && measured.add(new ListedPiece(query.partitionId(), row)) && measured.size() > MAX_MEASURED) {
+                measured.removeFirst();
+            }
             return null;
         }
         long laterBytes = open.retainedBytes() + open.piece().bytesAfter(row.number());
@@ -113,7 +124,8 @@ final class HistoryTrimmer {
                     && listed(open, told.number(), told.endOffset()) != null) {
                 if (told.isEmpty()) {
                     dropped.add(new Payload.Unlisting(open.id(), told.number()));
-                } else {
+                } else if (!told.isCopy() || measured.remove(freed)) {
+                    // Until then a copy stays unconfirmed, so that any later leader searches it too.
                     trimmed.add(new HistoryTrim(open.id(), told.freed()));
                 }
             }

@@ -27,7 +27,7 @@ class LogSearchTest {
     void aFinishedSearchKeepsNoBatchThatItHasRead() {
         var repeat = new ProducedBatch(
                 TOPIC, new Route(0, 0, 0, 0, 0, 0), new BatchBytes(batch()), -1, RetryContext.NONE, _ -> {}, 0);
-        LogSearch search = LogSearch.forOriginal(repeat, 0);
+        LogSearch search = LogSearch.forOriginal(repeat, 0, null);
 
         search.runLeg(journalWithOneBatch(), Runnable::run).join();
         System.gc();

@@ -27,6 +27,18 @@ public final class KafkaBatchFormat implements BatchFormat {
     }
 
     @Override
+    public long fingerprintOfMessages(BatchBytes batch) {
+        var digest = new MessagesDigest();
+        try (var records = new RecordScanner(batch.array(), new Inflation(Integer.MAX_VALUE))) {
+            records.digestInto(digest);
+            while (records.next()) {
+                // Reading a record digests it.
+            }
+        }
+        return digest.fingerprint();
+    }
+
+    @Override
     public @Nullable BatchBytes select(BatchBytes source, IntPredicate places, long baseOffset, int maxBytes) {
         int count = ByteBuffer.wrap(source.array()).getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
         if (baseOffset == source.baseOffset()

@@ -1,5 +1,6 @@
 package quire.kafka.compat;
 
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ public enum ClientProfile {
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
     private static final int KAFKAJS_GREETING_VERSION = 2;
     private static final int SARAMA_TIMEOUT_MILLIS = 10_000;
+ private static final int LAST_INIT_OF_OLD_SARAMA = 1;
 
     /** A binding gives its own version first, as in {@code 2.14.0-rdkafka-2.14.1}. */
     private static final Pattern LIBRDKAFKA_VERSION = Pattern.compile("(?:.*rdkafka-)?(\\d{1,3})\\.(\\d{1,3})");
@@ -27,7 +29,7 @@ public enum ClientProfile {
     /**
      * kafkajs doesn't name itself, so it is told by its versions, and by its batch as it was sent: Java puts -1 as the
      * leader epoch, and some others as the largest timestamp. It greets only one node, and its client id is the application's.
-     * Sarama at its default version sends the same, and never greets, so it is told by its other defaults.
+     * Sarama at its default version sends the same, and never greets, so it is told by its {@linkplain #firstEpoch epoch}, or else by its other defaults.
      */
     public static ClientProfile ofProducer(InFlightRequest request, int timeoutMillis, BatchBytes batch) {
         if (request.isFromLibrdkafka()) {
@@ -40,12 +42,21 @@ public enum ClientProfile {
                 && !request.hasGreetedOtherThanIn(KAFKAJS_GREETING_VERSION)
                 && batch.length() >= BatchBytes.HEADER_BYTES
                 && batch.leaderEpoch() == 0
+ && (batch.producerEpoch() <= 0 || batch.isTransactional())
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
         String clientId = request.header().clientId();
         boolean isSarama = !request.hasGreeted()
                 && (clientId.equals("sarama")
                         || (timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs")));
         return isKafkajs && !isSarama ? KAFKAJS : OTHER;
+    }
+
+    /**
+     * For a producer without transactions. kafkajs keeps the epoch that it is given, and names a timeout when it asks, which Sarama
+     * doesn't. So an old Sarama is given one that kafkajs never has, and every node then knows it by its batches.
+     */
+    public static short firstEpoch(InitProducerIdRequestData request, short version) {
+        return (short) (version <= LAST_INIT_OF_OLD_SARAMA && request.transactionTimeoutMs() == 0 ? 1 : 0);
     }
 
     /** Whether a consumer is known to go back to the leader when its follower dies. kafkajs and librdkafka 2.0 wait for five minutes. */

@@ -81,7 +81,7 @@ class ClusterHoldingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Holdings are announced by node, and not by shard", withExceptions = AssertionError.class)
+    
     void aDeadNodesGroupsCountForAsLongAsOthersNeedToLoadThem() {
         fillLast();
         last.kill();

@@ -1,5 +1,9 @@
 package quire.simulator.scenarios;
 
+import quire.feature.retention.TrimMessage;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -145,8 +149,11 @@ class CompactionTest extends MovedPartitionStory {
         assertThat(cluster.elapsed().minus(began)).isLessThan(ofSeconds(passes() / 2));
     }
 
-    @Test
-    void messagesThatAreDeletedDuringACleaningAreNoLongerCounted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messagesThatAreDeletedDuringACleaningAreNoLongerCounted(boolean losesTheFirstSearch) {
+        var answers = new AtomicInteger();
+        cluster.network().hold(sent -> losesTheFirstSearch && sent.message() instanceof TrimMessage.TrimsLocated && answers.getAndIncrement() == 0);
         write(IntStream.range(0, 10)
                 .mapToObj(i -> "key" + i + "=" + "x".repeat(9000))
                 .toArray(String[]::new));

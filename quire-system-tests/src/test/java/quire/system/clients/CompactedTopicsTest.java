@@ -1,5 +1,7 @@
 package quire.system.clients;
 
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -149,7 +151,38 @@ class CompactedTopicsTest {
                     LIMIT,
                     () -> readToEnd(consumer, 0).size() == 2);
             assertThat(readToEnd(consumer, 50)).map(Message::offset).containsExactly(100L, 101L);
+            for (StockClient client : List.of(StockClient.PYTHON, StockClient.KAFKAJS)) {
+                assertReads(client, "exact", readToEnd(consumer, 0), List.of(0L, 99L));
+            }
         }
+    }
+
+    @Test
+    void aMessageThatFitsOnlyAsItsProducerCompressedItKeepsItsBatchAndNoMore() throws Exception {
+        var settings = new TreeMap<>(PROMPT);
+        settings.putAll(Map.of("max.message.bytes", "" + BatchBytes.MAX_BYTES, "delete.retention.ms", "0"));
+        create(CLUSTER.admin(), "inseparable", settings);
+        // Its halves are alike, and further apart than a cleaning's compressor looks.
+        byte[] noise = new byte[5 << 20];
+        new Random(1).nextBytes(noise);
+        byte[] big = ByteBuffer.allocate(14 << 20).put(noise).put(9 << 20, noise).array();
+        Map<String, Object> tight = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "max.request.size", 20 << 20, "batch.size", 20 << 20,
+                "linger.ms", 60_000, "compression.type", "zstd", "compression.zstd.level", 20);
+        try (var producer = new KafkaProducer<>(tight, new StringSerializer(), new ByteArraySerializer())) {
+            for (var batch : List.of(List.of("replaced"), List.of("deleted", "big"), List.of("replaced"))) {
+                for (String key : batch) {
+                    var _ = producer.send(new ProducerRecord<>("inseparable", key, key.equals("big") ? big : new byte[1]));
+                }
+                producer.flush();
+            }
+            var _ = producer.send(new ProducerRecord<>("inseparable", "deleted", null));
+        }
+
+        try (var consumer = consumer(CLUSTER.bootstrap(), "inseparable")) {
+            Await.until("the old value is gone", LIMIT, () -> readToEnd(consumer, 0).getFirst().offset() > 0);
+            assertThat(readToEnd(consumer, 0)).map(Message::key).containsExactly("deleted", "big", "replaced", "deleted");
+        }
+        CLUSTER.admin().deleteTopics(List.of("inseparable")).all().get();
     }
 
     private static long storedBytes(String topic) throws Exception {

@@ -123,12 +123,12 @@ final class PartitionWrite implements Consumer<AppendResult> {
         return arrival == null ? Broker.NO_EPOCH : arrival.wentBackInEpoch();
     }
 
-    /** A header shows a copy whose times have all moved alike, as a lone message's must. Null if that is enough. */
+    /** Null if its header is enough. A leader of the last release knows a lone message only by that, so it has none while one may return. */
     private @Nullable MessagesDigest newDigest(BatchBytes sent) {
         digest = client.mayRestamp()
                         && sent.array().length >= BatchBytes.HEADER_BYTES
                         && sent.producerId() >= 0
-                        && sent.recordCount() > 1
+                        && (sent.recordCount() > 1 || call.versions().allows(2))
                 ? new MessagesDigest()
                 : null;
         return digest;
@@ -146,7 +146,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
                 isAlone && arrival != null && arrival.refusedForNanos() < client.originalPatienceNanos());
     }
 
-    /** An idempotent client that may restamp a lone message is left to the stored header, which sees through a new time. */
+    /** Without a digest, an idempotent client that may restamp a lone message is left to the stored header, which sees through a new time. */
     private long fingerprint() {
         if (digest != null) {
             return digest.fingerprint();

@@ -1,5 +1,6 @@
 package quire.kafka.api.produce;
 
+import quire.model.metadata.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -378,5 +379,9 @@ final class ProduceCall {
         } else if (sendsAway) {
             exchange.sendClientAwayUnlessSpared();
         }
+    }
+
+    Versions versions() {
+        return directory.broker().cluster().versions();
     }
 }

@@ -1,5 +1,6 @@
 package quire.kafka.api.produce;
 
+import quire.kafka.compat.ClientProfile;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -39,18 +40,20 @@ public final class ProducerIdApi {
                 OnDisconnect.SKIP,
                 (context, request) -> request.transactionalId() != null
                         ? new TransactionApis(broker).initProducer(context, request)
-                        : mayProduce(context.caller())
-                                ? newId(broker, context.caller()).thenApply(ProducerIdApi::grant)
-                                : broker.sync()
-                                        .thenCompose(
-                                                isCurrent -> answerAfterSync(broker, context.caller(), isCurrent)));
+                        : start(broker, context.caller(), ClientProfile.firstEpoch(request, context.version())));
+    }
+
+    private static CompletableFuture<InitProducerIdResponseData> start(Broker broker, Caller caller, short epoch) {
+        return mayProduce(caller)
+                ? newId(broker, caller).thenApply(id -> grant(id, epoch))
+                : broker.sync().thenCompose(isCurrent -> answerAfterSync(broker, caller, epoch, isCurrent));
     }
 
     /** Clients take a refusal as final, and this node may not have heard of a grant before. */
     private static CompletableFuture<InitProducerIdResponseData> answerAfterSync(
-            Broker broker, Caller caller, boolean isCurrent) {
+            Broker broker, Caller caller, short epoch, boolean isCurrent) {
         return mayProduce(caller)
-                ? newId(broker, caller).thenApply(ProducerIdApi::grant)
+                ? newId(broker, caller).thenApply(id -> grant(id, epoch))
                 : WatchedFuture.completedFuture(
                         refusal(isCurrent ? Errors.CLUSTER_AUTHORIZATION_FAILED : Errors.COORDINATOR_LOAD_IN_PROGRESS));
     }
@@ -64,9 +67,9 @@ public final class ProducerIdApi {
         return caller.tenant() instanceof String tenant ? broker.newProducerId(tenant) : broker.newProducerId();
     }
 
-    private static InitProducerIdResponseData grant(OptionalLong id) {
+    private static InitProducerIdResponseData grant(OptionalLong id, short epoch) {
         return id.isPresent()
-                ? new InitProducerIdResponseData().setProducerId(id.getAsLong())
+                ? new InitProducerIdResponseData().setProducerId(id.getAsLong()).setProducerEpoch(epoch)
                 : refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
