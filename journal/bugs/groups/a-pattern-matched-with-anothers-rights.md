@@ -7,6 +7,6 @@
 
 **Cause.** Kafka's library matches all of a group's patterns again at any member's heartbeat, and Quire offered it the topics that this member may describe.
 
-**Fix.** `PatternTasks` remembers who last sent a heartbeat with each pattern, and matches each with those rights. Two logins that use the very same pattern still share one result, as in Kafka.
+**Fix.** `PatternTasks` remembers who last sent a heartbeat with each pattern, and matches each with those rights. Two logins that use the very same pattern [shared one result at first](../security/an-operator-widened-a-tenants-pattern.md).
 
 **Test.** `PatternRightsTest`.

@@ -7,9 +7,11 @@
 
 **Cause.** The library keeps one result for each pattern, and it was matched with the rights of whoever last sent a heartbeat with it.
 
-**Fix.** `PatternSubscribers` uses an operator's rights only if every member with that pattern is known to be an operator's. After a failover it waits to hear from them.
-A tenant's member that asks for a pattern whose result already has others' topics gets `TOPIC_AUTHORIZATION_FAILED`, and a match that is under way is made again.
+**First fix.** A shared pattern was matched with the tenant's rights, and a tenant's member that came second was refused. Another independent test then showed the same cause between two logins of one tenant: the owner's member lost a topic, which nobody read.
+
+**Fix.** A member whose rights differ from those of its pattern's holder is given a variant of it, with a part that is repeated no times (`PatternSubscribers`). Describing the group shows the original.
+Variants count as patterns, so a tenant's logins get them only while the group has under eight. Beyond that they share one result, as in Kafka. An operator never shares with a tenant.
 
 **Not chosen.** Matching every pattern within its group's tenant needs no memory, but would empty an operator's mirror of all tenants.
 
-**Tests.** `PatternRightsTest.anOperatorWithTheSamePattern…` and `aTenantCannotShare…`.
+**Test.** `PatternRightsTest.membersWithTheSamePattern…`.

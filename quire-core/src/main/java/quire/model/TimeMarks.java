@@ -72,6 +72,15 @@ public record TimeMarks(List<Mark> all) {
                 all.stream().filter(mark -> mark.endOffset() > offset).toList());
     }
 
+    /** Only for the offsets before this one. */
+    public TimeMarks before(long offset) {
+        TimeMarks kept = NONE;
+        for (Mark mark : all) {
+            kept = kept.with(Math.min(offset, mark.endOffset()), mark.millis());
+        }
+        return kept;
+    }
+
     /** The same by a clock that is so far ahead. */
     public TimeMarks withClockAhead(long millis) {
         return new TimeMarks(all.stream()

@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,7 +22,7 @@ class PatternRightsTest {
         private final RawClient client;
         private final ConsumerGroupHeartbeatRequestData heartbeat;
         int topics;
-        Errors error = Errors.NONE;
+        
 
         Member(RawClient client, String pattern) {
             this(client, "reports", pattern, pattern);
@@ -39,7 +41,7 @@ class PatternRightsTest {
         /** Returns whether it has any topic. */
         boolean beat() {
             var reply = client.call(heartbeat, ConsumerGroupHeartbeatResponseData.class);
-            error = Errors.forCode(reply.errorCode());
+            
             heartbeat.setMemberEpoch(reply.memberEpoch());
             topics = reply.assignment() == null
                     ? topics
@@ -48,46 +50,33 @@ class PatternRightsTest {
         }
     }
 
-    @Test
-    void anOperatorWithTheSamePatternDoesNotWidenATenants() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"operator, acme, true", "operator, acme, false", "acme, acme.app, true"})
+    void membersWithTheSamePatternEachGetOnlyWhatTheyMaySeeAndTogetherAll(String wideLogin, String narrowLogin, boolean narrowIsFirst) throws IOException {
         try (var node = withTwoTenantsTopics();
-                RawClient tenantsClient = node.connectAs("acme");
-                RawClient operatorsClient = node.connectAs("operator")) {
-            var tenant = new Member(tenantsClient, "acme.reports", "tenant", ".*sales");
-            var sharing = new Member(operatorsClient, "acme.reports", "sharing", ".*sales");
-            var other = new Member(operatorsClient, "acme.reports", "other", "shop.news");
-            TestServer.await("the tenant's pattern is matched", tenant::beat);
+                RawClient wideClient = node.connectAs(wideLogin);
+                RawClient narrowClient = node.connectAs(narrowLogin)) {
+            String pattern = wideLogin.equals("operator") ? "shop.*|acme.sales" : "acme.*";
+            var wide = new Member(wideClient, "acme.reports", "wide", pattern);
+            var narrow = new Member(narrowClient, "acme.reports", "narrow", pattern);
+            (narrowIsFirst ? narrow : wide).beat();
 
-            sharing.beat();
-            TestServer.await("the patterns are matched again", other::beat);
+            TestServer.await("both have topics", () -> {
+                wide.beat();
+                return narrow.beat() && wide.topics + narrow.topics == 4;
+            });
 
-            sharing.beat();
-            tenant.beat();
-            assertThat(sharing.topics + tenant.topics).isEqualTo(1);
-        }
-    }
-
-    @Test
-    void aTenantCannotShareAnOperatorsMatchesOfOtherTenantsTopics() throws IOException {
-        try (var node = withTwoTenantsTopics();
-                RawClient tenantsClient = node.connectAs("acme");
-                RawClient operatorsClient = node.connectAs("operator")) {
-            var operator = new Member(operatorsClient, "acme.reports", "operator", ".*sales");
-            TestServer.await("the operator's pattern is matched", operator::beat);
-            assertThat(operator.topics).isEqualTo(2);
-            var tenant = new Member(tenantsClient, "acme.reports", "tenant", ".*sales");
-
-            tenant.beat();
-
-            assertThat(tenant.error).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(narrow.topics).isEqualTo(1);
         }
     }
 
     private static SecureServer withTwoTenantsTopics() throws IOException {
         var node = new SecureServer();
-        List.of("acme.sales", "shop.sales", "shop.news").forEach(name -> node.broker.createTopic(name, 1));
+        List.of("acme.sales", "acme.news", "acme.salaries", "shop.sales", "shop.news", "shop.salaries").forEach(name -> node.broker.createTopic(name, 1));
         node.setQuotas("acme", Map.of(Quota.REQUESTS, Quota.UNLIMITED));
-        try (RawClient client = node.connectAs("acme")) {
+        node.addRestricted(APP, false);
+try (RawClient client = node.connectAs("acme")) {
+Acls.grant(client, Acls.allow(APP, AclOperation.READ, ResourceType.GROUP, "acme.reports"), Acls.allow(APP, AclOperation.READ, ResourceType.TOPIC, "acme.sales"));
             assertThat(SecureServer.commit(client, "acme.reports", node.broker.createTopic("acme.other", 1)))
                     .isEmpty();
         }

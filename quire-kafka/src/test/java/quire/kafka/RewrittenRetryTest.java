@@ -67,7 +67,8 @@ class RewrittenRetryTest {
     @Test
     
     void anUnknownClientsLoneMessageIsARepeatThoughASettingHasChangedSinceItsOriginal() {
-        judge("paid");
+ node.broker.change(new Change.FinaliseVersion(2));
+ judge("paid");
 
         set("compression.type", "gzip");
 

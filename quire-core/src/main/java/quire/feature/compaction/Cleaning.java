@@ -10,7 +10,7 @@ import quire.model.entry.Payload;
  * What an open piece knows of the messages in its cleaned copies, whose batches don't show their ages.
  *
  * @param written by when they were first written
- * @param cleaned by when they were first cleaned, from which a tombstone's time is counted
+ * @param cleaned by when they were first cleaned, or last renewed, from which a tombstone's time is counted
  * @param lastTombstone see {@link Payload.SwapInCopies}, for this and the rest
  */
 public record Cleaning(
@@ -23,9 +23,8 @@ public record Cleaning(
     static final Cleaning NONE = new Cleaning(TimeMarks.NONE, TimeMarks.NONE, NO_TOMBSTONE, 0, 0);
 
     Cleaning after(Payload.SwapInCopies swap, long nowMillis) {
-        return new Cleaning(
-                swap.written(),
-                cleaned.from(swap.tombstonesFrom()).with(swap.copies().getLast().endOffset(), nowMillis),
+        TimeMarks kept = swap.renewedFrom() == 0 ? cleaned : cleaned.before(swap.renewedFrom());
+ return new Cleaning(swap.written(), kept.from(swap.tombstonesFrom()).with(swap.copies().getLast().endOffset(), nowMillis),
                 swap.lastTombstone(),
                 swap.leftoversFrom(),
                 swap.leftoversTo());

@@ -122,7 +122,7 @@ final class CleaningPass {
         return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
                         cleanable -> rules.callsForPass(before, cleanable.bytes(), jobs, queuesLimit())
-                                ? clean(cleanable).thenApply(_ -> true)
+                                ? clean(cleanable)
                                 : WatchedFuture.completedFuture(false),
                         node.engine());
     }
@@ -136,12 +136,17 @@ final class CleaningPass {
         }
     }
 
-    private CompletableFuture<Void> clean(PieceSnapshot.Cleanable cleanable) {
+    private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {
         var scan = new KeyScan(before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest);
         long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
         var survivors =
                 new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo(), cleansAroundJobs);
-        return recallLeftovers(survivors).thenCompose(_ -> scanKeys(scan)).thenCompose(_ -> copy(scan, survivors));
+        return recallLeftovers(survivors).thenCompose(_ -> scanKeys(scan)).thenCompose(_ -> {
+            // A copy can't end on aborted messages, so it may find that it would end where the last one did.
+            boolean gainsAnything = scan.endOffset() > before.piece().cleanedEnd()
+                    || rules.callsForPass(before, 0, jobs, queuesLimit());
+            return gainsAnything ? copy(scan, survivors).thenApply(_ -> true) : WatchedFuture.completedFuture(false);
+        });
     }
 
     private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
@@ -196,7 +201,7 @@ final class CleaningPass {
                             survivors.tombstonesFrom(),
                             survivors.lastTombstone(),
                             survivors.leftoversFrom(),
-                            survivors.leftoversTo()));
+                            survivors.leftoversTo(), survivors.renewedFrom()));
                 });
     }
 

@@ -111,7 +111,7 @@ final class CopyWriter {
         long lastOffset = -1;
         try (Records records = format.open(source)) {
             for (int index = 0; records.next() && records.offset() < endOffset; index++) {
-                if (records.offset() >= from && (records.offset() == endOffset - 1 || survivors.include(records))) {
+                if (records.offset() >= from && (records.offset() == endOffset - 1 ? survivors.includeLast(records) : survivors.include(records))) {
                     firstOffset = kept.isEmpty() ? records.offset() : firstOffset;
                     lastOffset = records.offset();
                     bytes += RECORD_OVERHEAD_BYTES + records.sizeBytes();

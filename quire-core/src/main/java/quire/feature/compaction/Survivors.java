@@ -1,5 +1,7 @@
 package quire.feature.compaction;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import quire.model.entry.CommittedBatch;
 import quire.spi.BatchFormat;
@@ -8,7 +10,8 @@ import quire.spi.BatchFormat.Records;
 
 /**
  * Decides which records one pass keeps. Those that stay only because a queue needs them, or their batch can't be divided, are <b>leftovers</b>. The next pass reads
- * their keys again, since they must go in the end, and no tombstone may go before them.
+ * their keys again, since they must go in the end, and no tombstone may go before them. A reader may have just got one, so
+ * its tombstone's time begins only when it goes.
  */
 final class Survivors {
     private final LatestOffsets latest;
@@ -22,6 +25,11 @@ final class Survivors {
 
     private long leftoversFrom = Long.MAX_VALUE;
     private long leftoversTo;
+    private long renewedFrom;
+
+    /** The offsets of the records that have superseded the leftovers which this pass removes. */
+    private final LongSet successors = new LongOpenHashSet();
+
     private long lastTombstone = Cleaning.NO_TOMBSTONE;
 
     Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo, boolean mayLeaveOver) {
@@ -64,6 +72,9 @@ this.mayLeaveOver = mayLeaveOver;
         }
         if (!jobs.spares(offset)) {
             jobs.noteRemoved(offset);
+            if (key != null && offset < earlierLeftoversTo && !record.isTombstone()) {
+                successors.add(latest.get(key));
+            }
             return false;
         }
         leaveOver(record);
@@ -88,8 +99,22 @@ this.mayLeaveOver = mayLeaveOver;
         jobs.noteAborted(from, to);
     }
 
+    /** In place of {@link #include}, for the last record, which always stays. */
+    boolean includeLast(Records record) {
+        if (record.isTombstone()) {
+            renewIfSuccessor(record.offset());
+        }
+        return true;
+    }
+
+    private boolean renewIfSuccessor(long tombstoneOffset) {
+        boolean renews = successors.contains(tombstoneOffset);
+        renewedFrom = renews && renewedFrom == 0 ? tombstoneOffset : renewedFrom;
+        return renews;
+    }
+
     private boolean keepsTombstone(KeyDigest key, long offset) {
-        if (offset >= tombstonesFrom) {
+        if (renewIfSuccessor(offset) || offset >= tombstonesFrom) {
             lastTombstone = offset;
             return true;
         }
@@ -105,7 +130,11 @@ this.mayLeaveOver = mayLeaveOver;
         return tombstonesFrom;
     }
 
-    long lastTombstone() {
+    long renewedFrom() {
+ return renewedFrom;
+}
+
+long lastTombstone() {
         return lastTombstone;
     }
 

@@ -151,6 +151,7 @@ public sealed interface Payload
      * @param tombstonesFrom the tombstones before this offset were old enough to be left out
      * @param lastTombstone the offset of the last one that another cleaning could leave out, or -1
      * @param leftoversFrom with {@code leftoversTo}, surrounds the messages that were kept only for a queue. Both are 0 if none was.
+     * @param renewedFrom the first tombstone whose leftover has just gone, or 0. From there on, tombstones' time begins anew.
      */
     record SwapInCopies(
             int journal,
@@ -163,7 +164,7 @@ public sealed interface Payload
             long tombstonesFrom,
             long lastTombstone,
             @Since(2) long leftoversFrom,
-            @Since(2) long leftoversTo)
+            @Since(2) long leftoversTo, @Since(2) long renewedFrom)
             implements Payload {
         void write(ByteWriter out) {
             out.int32(journal)
@@ -176,7 +177,7 @@ public sealed interface Payload
                     .int64(tombstonesFrom)
                     .int64(lastTombstone)
                     .int64(leftoversFrom)
-                    .int64(leftoversTo);
+                    .int64(leftoversTo).int64(renewedFrom);
         }
 
         static SwapInCopies read(ByteReader in) {
@@ -187,7 +188,7 @@ public sealed interface Payload
                     in.struct(OffsetGaps::read),
                     in.structs(Trim::read),
                     in.structs(SealedPiece::read),
-                    in.struct(TimeMarks::read),
+                    in.struct(TimeMarks::read), in.int64(),
                     in.int64(),
                     in.int64(),
                     in.int64(),

@@ -1,5 +1,6 @@
 package quire.groups.api;
 
+import quire.kafka.names.PatternVariants;
 import static quire.groups.coordinator.EmbeddedGroupCoordinator.caller;
 
 import java.util.List;
@@ -174,6 +175,9 @@ public final class GroupAdminApis {
                     groups.stream().flatMap(group -> group.members().stream()).forEach(member -> {
                         dropDeletedTopics(member.assignment());
                         dropDeletedTopics(member.targetAssignment());
+ if (member.subscribedTopicRegex() instanceof String stored) {
+ member.setSubscribedTopicRegex(PatternVariants.original(stored));
+ }
                     });
                     return new ConsumerGroupDescribeResponseData()
                             .setGroups(groups.stream()

@@ -282,8 +282,7 @@ public final class MembershipApis {
                         // A client keeps its member id, so a late copy of its joining would take its partitions away.
                         context.requireClient();
                     }
-                    turn.admitHeartbeat(request);
-                    return turn.library().consumerGroupHeartbeat(caller(context), request);
+                    return turn.heartbeat(context, request);
                 })
                 .exceptionally(failure -> {
                     Errors error = request.memberEpoch() > 0 && isDeferred(failure)

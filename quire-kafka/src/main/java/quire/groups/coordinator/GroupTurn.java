@@ -1,5 +1,6 @@
 package quire.groups.coordinator;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -85,9 +86,16 @@ public final class GroupTurn {
         joined = true;
     }
 
-    public void admitHeartbeat(ConsumerGroupHeartbeatRequestData request) {
+    public CompletableFuture<ConsumerGroupHeartbeatResponseData> heartbeat(RequestContext context, ConsumerGroupHeartbeatRequestData request) {
+        requireLoaded();
+        shard.patterns.choosePattern(request, caller);
         admission().heartbeat(caller, request);
-        shard.patterns.admitHeartbeat(request, caller);
+        shard.patterns.noteHeartbeat(request, caller);
+        var answer = library().consumerGroupHeartbeat(EmbeddedGroupCoordinator.caller(context), request);
+        // A group's first heartbeat has only now made it.
+        library.scheduler().runEvents();
+        shard.patterns.noteHeartbeat(request, caller);
+        return answer;
     }
 
     boolean hasJoined() {

@@ -1,57 +1,54 @@
 package quire.groups.coordinator;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import quire.kafka.Caller;
+import quire.kafka.names.PatternVariants;
 
 /**
- * With whose rights each of a group's patterns is matched. Members with the same pattern share one result, so an operator's rights
- * count only if all those members are known to be operators'. It learns this from heartbeats, and anew after a failover.
+ * With whose rights each of a group's patterns is matched. Members with the same pattern share one result, so one with other rights
+ * is given a {@linkplain PatternVariants variant} of it. This learns from heartbeats, and anew after a failover.
  */
 final class PatternSubscribers {
-    /** By pattern, who last sent a heartbeat with it. */
-    private final Map<String, Caller> tenants = new HashMap<>(2);
+    /** Beyond half of the patterns that a group may have, a tenant's logins share theirs, as in Kafka. */
+    private static final int CROWDED_PATTERNS = 8;
 
-    private final Map<String, Caller> operators = new HashMap<>(0);
-    private final Set<String> operatorsMembers = new HashSet<>(0);
+    private final Map<String, Caller> byPattern = new HashMap<>(2);
 
-    void note(ConsumerGroup group, String memberId, String pattern, Caller caller) {
-        Map<String, Caller> byPattern = caller.isUnrestricted() ? operators : tenants;
-        byPattern.keySet().retainAll(group.subscribedRegularExpressions().keySet());
-        byPattern.put(pattern, caller);
-        if (!caller.isUnrestricted()) {
-            operatorsMembers.remove(memberId);
-        } else if (!operatorsMembers.contains(memberId)) {
-            operatorsMembers.retainAll(group.members().keySet());
-            operatorsMembers.add(memberId);
+    /** What is to be stored for the caller's member. */
+    String choose(String pattern, Caller caller, ConsumerGroup group) {
+        String chosen = pattern;
+        while (isAnothers(chosen, caller, group)) {
+            chosen = PatternVariants.of(chosen, caller.principal().getName());
         }
+        return chosen;
     }
 
-    /** By pattern. Null until it has heard from enough members. */
-    @Nullable
-    Map<String, Caller> in(ConsumerGroup group) {
-        Map<String, Caller> chosen = new HashMap<>(tenants);
-        chosen.putAll(operators);
-        for (ConsumerGroupMember member : group.members().values()) {
-            String pattern = member.subscribedTopicRegex();
-            // Without authentication, all have the same rights.
-            if (pattern == null
-                    || pattern.isEmpty()
-                    || operatorsMembers.contains(member.memberId())
-                    || Caller.ANYONE.equals(chosen.get(pattern))) {
-                continue;
-            }
-            if (!(tenants.get(pattern) instanceof Caller tenant)) {
-                return null;
-            }
-            chosen.put(pattern, tenant);
+    private boolean isAnothers(String pattern, Caller caller, ConsumerGroup group) {
+        if (group.numSubscribedMembers(pattern) == 0) {
+            return false;
         }
-        chosen.keySet().retainAll(group.subscribedRegularExpressions().keySet());
-        return chosen;
+        if (!(byPattern.get(pattern) instanceof Caller holder)) {
+            return !group.resolvedRegularExpression(pattern).orElse(ResolvedRegularExpression.EMPTY).topics().stream()
+                    .allMatch(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic));
+        }
+        boolean seeAlike = holder.principal().equals(caller.principal())
+                || caller.isUnrestricted()
+                || (holder.mayDoAnything() && caller.mayDoAnything());
+        return !Objects.equals(holder.tenant(), caller.tenant())
+                || (!seeAlike && group.subscribedRegularExpressions().size() < CROWDED_PATTERNS);
+    }
+
+    void note(String pattern, Caller caller, ConsumerGroup group) {
+        byPattern.keySet().retainAll(group.subscribedRegularExpressions().keySet());
+        byPattern.put(pattern, caller);
+    }
+
+    Map<String, Caller> byPattern() {
+        return Map.copyOf(byPattern);
     }
 }

@@ -1,5 +1,7 @@
 package quire.groups.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import quire.kafka.names.PatternVariants;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +34,7 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     private final PatternMatcher matcher;
     private final Catalog catalog;
     private final Set<String> scheduled = new HashSet<>();
-    private final Set<String> matchedForOperators = new HashSet<>();
+    
     private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
     private final Map<String, PatternSubscribers> subscribersByGroup = new HashMap<>();
@@ -45,31 +47,31 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
         this.catalog = catalog;
     }
 
-    /** Throws if the member would come to share matches that only an operator may have. */
-    void admitHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
-        if (!(shard.group(request.groupId()) instanceof ConsumerGroup group)
-                || group.members().isEmpty()) {
-            return;
-        }
-        String former = group.members().get(request.memberId()) instanceof ConsumerGroupMember member
-                ? member.subscribedTopicRegex()
-                : null;
-        String pattern = request.subscribedTopicRegex() == null ? former : request.subscribedTopicRegex();
-        if (pattern == null || pattern.isEmpty()) {
-            return;
-        }
-        if (!pattern.equals(former) && request.memberEpoch() >= 0 && !caller.isUnrestricted()) {
-            if (!group.resolvedRegularExpression(pattern).orElse(ResolvedRegularExpression.EMPTY).topics().stream()
-                    .allMatch(caller::mayName)) {
-                throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
-                        "An operator's member of this group has the same pattern.");
-            }
-            if (matchedForOperators.contains(group.groupId())) {
-                // The match that is under way may be too wide for it. The library asks again.
-                wanted.remove(group.groupId());
+    /** Puts in the request the pattern that is to be stored, if that differs. */
+    void choosePattern(ConsumerGroupHeartbeatRequestData request, Caller caller) {
+        if (request.memberEpoch() >= 0 && shard.group(request.groupId()) instanceof ConsumerGroup group && patternOf(request, group) instanceof String pattern) {
+            String chosen = subscribersOf(group).choose(pattern, caller, group);
+            if (request.subscribedTopicRegex() != null || !chosen.equals(pattern)) {
+                request.setSubscribedTopicRegex(chosen);
             }
         }
-        subscribersOf(group).note(group, request.memberId(), pattern, caller);
+    }
+
+    void noteHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
+        if (request.memberEpoch() >= 0 && shard.group(request.groupId()) instanceof ConsumerGroup group && patternOf(request, group) instanceof String pattern) {
+            subscribersOf(group).note(pattern, caller, group);
+        }
+    }
+
+    /** A member that repeats its pattern keeps its variant. Null if it has none. */
+    private static @Nullable String patternOf(ConsumerGroupHeartbeatRequestData request, ConsumerGroup group) {
+        String asked = request.subscribedTopicRegex();
+        String pattern = group.members().get(request.memberId()) instanceof ConsumerGroupMember member
+                        && member.subscribedTopicRegex() instanceof String stored
+                        && (asked == null || asked.equals(PatternVariants.original(stored)))
+                ? stored
+                : asked;
+        return pattern == null || pattern.isEmpty() ? null : pattern;
     }
 
     private PatternSubscribers subscribersOf(ConsumerGroup group) {
@@ -80,18 +82,16 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
         GroupTurn turn = Objects.requireNonNull(shard.turn());
         String groupId = turn.groupId();
-        Map<String, Caller> subscribers = shard.group(groupId) instanceof ConsumerGroup group
-                ? subscribersOf(group).in(group)
-                : Map.of();
-        // After a failover it waits to hear from each pattern's members. The library asks again at a later heartbeat.
-        if (subscribers == null || !scheduled.add(key)) {
+        ConsumerGroup group = shard.group(groupId) instanceof ConsumerGroup existing ? existing : null;
+        Map<String, Caller> subscribers = group == null ? Map.of() : subscribersOf(group).byPattern();
+        // After a failover it waits to hear from each pattern's member. The library asks again at a later heartbeat.
+        boolean knowsAll = group == null || subscribers.keySet().containsAll(group.resolvedRegularExpressions().keySet());
+        if (!knowsAll || !scheduled.add(key)) {
             return false;
         }
         Caller caller = turn.caller();
         wanted.add(groupId);
-        if (caller.isUnrestricted() || subscribers.values().stream().anyMatch(Caller::isUnrestricted)) {
-            matchedForOperators.add(groupId);
-        }
+        
         match(task, groupId, caller, caller.namespace())
                 .thenCompose(matches -> matchAsOthersSee(matches, task, groupId, caller, subscribers))
                 .<R>thenApply(PatternTasks::asResult)
@@ -156,12 +156,11 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     /** Stops matching for a group that has lost its members. */
     void abandon(String groupId) {
         subscribersByGroup.remove(groupId);
-        matchedForOperators.remove(groupId);
+        
         wanted.remove(groupId);
     }
 
     private boolean isStillWanted(String key, String groupId) {
-        matchedForOperators.remove(groupId);
         boolean wasScheduled = scheduled.remove(key);
         return wanted.remove(groupId) && wasScheduled;
     }

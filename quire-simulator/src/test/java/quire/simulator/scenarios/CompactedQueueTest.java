@@ -95,6 +95,23 @@ class CompactedQueueTest {
         private void configureGroup(String name, String value) {
             cluster.administer(
                     new AdminCommand.ConfigureGroup("acme.workers", TenantId.NONE, Map.of(name, value), List.of()));
+    }
+
+@Test
+        void aTombstonesTimeBeginsWhenTheValueThatAJobHeldBackGoes() {
+            order(QueueOrder.Verb.START);
+            write("a=1", "a=", "b=1");
+            take();
+            say(0, 1, Acknowledgement.Type.RELEASE);
+            say(1, 3, Acknowledgement.Type.ACCEPT);
+            compactPromptly();
+            cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(CleanupPolicy.DELETE_RETENTION_MS, "30000"), List.of()));
+            assertThat(readAfter(ofSeconds(45))).containsExactly("a=1", "a=", "b=1");
+
+            order(QueueOrder.Verb.DROP);
+
+            assertThat(readAfter(ofSeconds(28))).containsExactly("a=", "b=1");
+            assertThat(readAfter(ofSeconds(20))).containsExactly("b=1");
         }
 
         @Test

@@ -27,6 +27,8 @@ import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.simulator.TransactionalProducer;
 
 /** The checks beneath every story hold each swap to the rules. These add what must happen, and when. */
 class CompactionTest extends MovedPartitionStory {
@@ -48,6 +50,32 @@ class CompactionTest extends MovedPartitionStory {
         return orders.readRecords().stream()
                 .map(record -> record.offset() + ":" + record.text())
                 .toList();
+    }
+
+    @Test
+    void aTableIsNotRewrittenAgainAndAgainWhileAnAbortsMarkerLiesBehindAnOpenTransaction() {
+        SimulatedPartition table = cluster.createTopic(
+                        "bank.table", 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"))
+                .getFirst();
+        table.produce("tea=1").awaitAcknowledged();
+        List<TransactionalProducer> tills = Stream.of("bank.aborts", "bank.lingers")
+                .map(id ->
+                        new TransactionalProducer(cluster, id, TransactionalProducer.Protocol.KIP_890, ofSeconds(60)))
+                .toList();
+        for (TransactionalProducer till : tills) {
+            assertThat(cluster.await(till.init())).isTrue();
+            assertThat(cluster.await(till.write(table, "tea=2"))).isTrue();
+        }
+        assertThat(cluster.await(tills.getFirst().end(false))).isTrue();
+        cluster.runFor(ofSeconds(5));
+        long passes = passes();
+
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(passes()).isEqualTo(passes);
+        assertThat(cluster.await(tills.getLast().end(true))).isTrue();
+        cluster.runFor(ofSeconds(5));
+        assertThat(table.consumeCommitted()).containsExactly("tea=2");
     }
 
     private long passes() {
