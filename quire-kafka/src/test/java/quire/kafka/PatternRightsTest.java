@@ -1,7 +1,5 @@
 package quire.kafka;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,9 +8,10 @@ import java.util.Map;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quire.model.metadata.Quota;
 
 class PatternRightsTest {
@@ -22,7 +21,6 @@ class PatternRightsTest {
         private final RawClient client;
         private final ConsumerGroupHeartbeatRequestData heartbeat;
         int topics;
-        
 
         Member(RawClient client, String pattern) {
             this(client, "reports", pattern, pattern);
@@ -41,7 +39,7 @@ class PatternRightsTest {
         /** Returns whether it has any topic. */
         boolean beat() {
             var reply = client.call(heartbeat, ConsumerGroupHeartbeatResponseData.class);
-            
+
             heartbeat.setMemberEpoch(reply.memberEpoch());
             topics = reply.assignment() == null
                     ? topics
@@ -52,7 +50,8 @@ class PatternRightsTest {
 
     @ParameterizedTest
     @CsvSource({"operator, acme, true", "operator, acme, false", "acme, acme.app, true"})
-    void membersWithTheSamePatternEachGetOnlyWhatTheyMaySeeAndTogetherAll(String wideLogin, String narrowLogin, boolean narrowIsFirst) throws IOException {
+    void membersWithTheSamePatternEachGetOnlyWhatTheyMaySeeAndTogetherAll(
+            String wideLogin, String narrowLogin, boolean narrowIsFirst) throws IOException {
         try (var node = withTwoTenantsTopics();
                 RawClient wideClient = node.connectAs(wideLogin);
                 RawClient narrowClient = node.connectAs(narrowLogin)) {
@@ -72,11 +71,15 @@ class PatternRightsTest {
 
     private static SecureServer withTwoTenantsTopics() throws IOException {
         var node = new SecureServer();
-        List.of("acme.sales", "acme.news", "acme.salaries", "shop.sales", "shop.news", "shop.salaries").forEach(name -> node.broker.createTopic(name, 1));
+        List.of("acme.sales", "acme.news", "acme.salaries", "shop.sales", "shop.news", "shop.salaries")
+                .forEach(name -> node.broker.createTopic(name, 1));
         node.setQuotas("acme", Map.of(Quota.REQUESTS, Quota.UNLIMITED));
         node.addRestricted(APP, false);
-try (RawClient client = node.connectAs("acme")) {
-Acls.grant(client, Acls.allow(APP, AclOperation.READ, ResourceType.GROUP, "acme.reports"), Acls.allow(APP, AclOperation.READ, ResourceType.TOPIC, "acme.sales"));
+        try (RawClient client = node.connectAs("acme")) {
+            Acls.grant(
+                    client,
+                    Acls.allow(APP, AclOperation.READ, ResourceType.GROUP, "acme.reports"),
+                    Acls.allow(APP, AclOperation.READ, ResourceType.TOPIC, "acme.sales"));
             assertThat(SecureServer.commit(client, "acme.reports", node.broker.createTopic("acme.other", 1)))
                     .isEmpty();
         }

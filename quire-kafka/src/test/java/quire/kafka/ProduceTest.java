@@ -1,7 +1,5 @@
 package quire.kafka;
 
-import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
@@ -29,6 +27,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -402,7 +402,8 @@ class ProduceTest {
     void anOldSaramaWithItsOwnClientIdAndTimeoutIsNotTakenForKafkajs() {
         client.send(new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(0), 1);
         var granted = client.receive(InitProducerIdResponseData.class);
-        var records = MemoryRecords.withIdempotentRecords(Compression.NONE, granted.producerId(), granted.producerEpoch(), 0, Requests.records("paid"));
+        var records = MemoryRecords.withIdempotentRecords(
+                Compression.NONE, granted.producerId(), granted.producerEpoch(), 0, Requests.records("paid"));
         records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(0));
 
         client.send(produce(ORDERS, 0, records).setTimeoutMs(5_000), 7);

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.producers.Sequencer;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
@@ -65,10 +64,9 @@ class RewrittenRetryTest {
     }
 
     @Test
-    
     void anUnknownClientsLoneMessageIsARepeatThoughASettingHasChangedSinceItsOriginal() {
- node.broker.change(new Change.FinaliseVersion(2));
- judge("paid");
+        node.broker.change(new Change.FinaliseVersion(2));
+        judge("paid");
 
         set("compression.type", "gzip");
 

@@ -62,10 +62,13 @@ class OldRetryTest {
         Compression gzip = Compression.gzip().build();
         try (var connection = new RawConnection(leader.host(), leader.port())) {
             for (int sequence = 0; sequence < 20; sequence += 2) {
-                assertThat(send(connection, stamped(gzip, sequence, "paid", 1), 9).baseOffset()).isEqualTo(sequence);
+                assertThat(send(connection, stamped(gzip, sequence, "paid", 1), 9)
+                                .baseOffset())
+                        .isEqualTo(sequence);
             }
 
-            assertThat(send(connection, stamped(gzip, 2, "paid", 900), 9).baseOffset()).isEqualTo(2);
+            assertThat(send(connection, stamped(gzip, 2, "paid", 900), 9).baseOffset())
+                    .isEqualTo(2);
             assertThat(send(connection, stamped(gzip, 2, "owed", 1), 9).errorCode())
                     .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
         }
@@ -90,7 +93,8 @@ class OldRetryTest {
     private static MemoryRecords stamped(Compression codec, int sequence, String value, long secondTime) {
         byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
         return MemoryRecords.withIdempotentRecords(
-                codec, SLOW_PRODUCER,
+                codec,
+                SLOW_PRODUCER,
                 (short) 0,
                 sequence,
                 new SimpleRecord(0, bytes),

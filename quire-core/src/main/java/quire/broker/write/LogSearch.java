@@ -1,7 +1,5 @@
 package quire.broker.write;
 
-import quire.spi.CleanerHost;
-import quire.model.RetryStyle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
 import quire.feature.producers.RecordFingerprint;
 import quire.model.OffsetGaps;
+import quire.model.RetryStyle;
 import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.CleanerHost;
 
 /** Looks for a repeat's original among a partition's committed batches. */
 final class LogSearch implements Search {
@@ -38,10 +38,10 @@ final class LogSearch implements Search {
     private final ArrayDeque<Range> unread = new ArrayDeque<>();
 
     private @Nullable BatchBytes found;
- private @Nullable BatchBytes undigested;
+    private @Nullable BatchBytes undigested;
     private OptionalInt foundMessages = OptionalInt.empty();
     private long foundFingerprint = RetryStyle.NO_FINGERPRINT;
-private long bytesRead;
+    private long bytesRead;
     /** Let go of once it is done, since a search is kept for minutes. */
     private @Nullable CompletableFuture<List<CommittedBatch>> reading;
 
@@ -63,7 +63,8 @@ private long bytesRead;
      *
      * @param latestOffset where it is if nobody else wrote to the partition; other writers make it earlier
      */
-    static LogSearch forOriginal(ProducedBatch repeat, long latestOffset, CleanerHost inflater) { var search = new LogSearch(repeat, inflater);
+    static LogSearch forOriginal(ProducedBatch repeat, long latestOffset, CleanerHost inflater) {
+        var search = new LogSearch(repeat, inflater);
         for (long end = latestOffset + 1, step = FIRST_STEP_BACK; end > 0; end -= step, step *= 2) {
             search.unread.add(new Range(end - step, end));
         }
@@ -93,13 +94,14 @@ private long bytesRead;
     /** The header of what it has found, if that is this batch's original. */
     @Nullable
     BatchBytes originalOf(ProducedBatch write) {
- BatchBytes batch = write.batch();
+        BatchBytes batch = write.batch();
         boolean isCopy = found != null
                 && batch.baseSequence() == found.baseSequence()
                 && batch.recordCount() == found.recordCount()
                 && (batch.isCopyOf(found.fingerprint())
-                        || (foundFingerprint != RetryStyle.NO_FINGERPRINT && foundFingerprint == write.retry().style().fingerprint())
-|| (foundMessages.isPresent() && foundMessages.equals(RecordFingerprint.checksum(batch))));
+                        || (foundFingerprint != RetryStyle.NO_FINGERPRINT
+                                && foundFingerprint == write.retry().style().fingerprint())
+                        || (foundMessages.isPresent() && foundMessages.equals(RecordFingerprint.checksum(batch))));
         return isCopy ? found : null;
     }
 
@@ -194,7 +196,11 @@ private long bytesRead;
             found = new BatchBytes(Arrays.copyOf(batch.array(), BatchBytes.HEADER_BYTES));
             foundMessages = RecordFingerprint.checksum(batch);
             foundFingerprint = RetryStyle.NO_FINGERPRINT;
-            undigested = hasDigest && batch.recordCount() == recordCount && (isCompressed || RecordFingerprint.isCompressed(batch)) ? batch : null;
+            undigested = hasDigest
+                            && batch.recordCount() == recordCount
+                            && (isCompressed || RecordFingerprint.isCompressed(batch))
+                    ? batch
+                    : null;
         }
     }
 }

@@ -1,6 +1,5 @@
 package quire.broker.write;
 
-import quire.spi.CleanerHost;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
@@ -11,6 +10,7 @@ import quire.feature.producers.Sequencer;
 import quire.model.Outcome;
 import quire.model.entry.BatchBytes;
 import quire.spi.BatchSource;
+import quire.spi.CleanerHost;
 
 /** Answers the batches that neither follow their producer's last one nor repeat a recent one. */
 final class OutOfSequenceWrites {
@@ -18,14 +18,15 @@ final class OutOfSequenceWrites {
     private final BatchSource archives;
     private final LogSearches searches;
     private final CleanerHost inflater;
-private final Telemetry telemetry;
+    private final Telemetry telemetry;
 
-    OutOfSequenceWrites(LedJournal led, BatchSource archives, LogSearches searches, CleanerHost inflater, Telemetry telemetry) {
+    OutOfSequenceWrites(
+            LedJournal led, BatchSource archives, LogSearches searches, CleanerHost inflater, Telemetry telemetry) {
         this.led = led;
         this.archives = archives;
         this.searches = searches;
         this.inflater = inflater;
-this.telemetry = telemetry;
+        this.telemetry = telemetry;
     }
 
     /** Only in this epoch: in between, it may have sent an earlier batch to another leader. */

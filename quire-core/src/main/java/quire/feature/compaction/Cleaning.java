@@ -24,7 +24,9 @@ public record Cleaning(
 
     Cleaning after(Payload.SwapInCopies swap, long nowMillis) {
         TimeMarks kept = swap.renewedFrom() == 0 ? cleaned : cleaned.before(swap.renewedFrom());
- return new Cleaning(swap.written(), kept.from(swap.tombstonesFrom()).with(swap.copies().getLast().endOffset(), nowMillis),
+        return new Cleaning(
+                swap.written(),
+                kept.from(swap.tombstonesFrom()).with(swap.copies().getLast().endOffset(), nowMillis),
                 swap.lastTombstone(),
                 swap.leftoversFrom(),
                 swap.leftoversTo());

@@ -201,7 +201,8 @@ final class CleaningPass {
                             survivors.tombstonesFrom(),
                             survivors.lastTombstone(),
                             survivors.leftoversFrom(),
-                            survivors.leftoversTo(), survivors.renewedFrom()));
+                            survivors.leftoversTo(),
+                            survivors.renewedFrom()));
                 });
     }
 

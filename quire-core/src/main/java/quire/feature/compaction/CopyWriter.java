@@ -1,12 +1,12 @@
 package quire.feature.compaction;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.PieceIds;
 import quire.model.StepFailedException;
@@ -87,7 +87,7 @@ final class CopyWriter {
                 BatchBytes bytes = batch.bytes();
                 if (bytes.isMarker() && bytes.endOffset() == endOffset) {
                     // No other marker survives.
- addMarker(Marker.in(bytes), endOffset - 1, bytes.leaderEpoch(), entries);
+                    addMarker(Marker.in(bytes), endOffset - 1, bytes.leaderEpoch(), entries);
                 } else if (!bytes.isMarker() && !aborts.cover(bytes)) {
                     addSurvivors(bytes, from, entries);
                 } else if (!bytes.isMarker()) {
@@ -111,7 +111,10 @@ final class CopyWriter {
         long lastOffset = -1;
         try (Records records = format.open(source)) {
             for (int index = 0; records.next() && records.offset() < endOffset; index++) {
-                if (records.offset() >= from && (records.offset() == endOffset - 1 ? survivors.includeLast(records) : survivors.include(records))) {
+                if (records.offset() >= from
+                        && (records.offset() == endOffset - 1
+                                ? survivors.includeLast(records)
+                                : survivors.include(records))) {
                     firstOffset = kept.isEmpty() ? records.offset() : firstOffset;
                     lastOffset = records.offset();
                     bytes += RECORD_OVERHEAD_BYTES + records.sizeBytes();
@@ -150,7 +153,7 @@ final class CopyWriter {
     }
 
     /** They are divided only as far as they must be, since records that were compressed together may be far larger apart. Null if one is too large alone. */
- private @Nullable List<BatchBytes> encodeApart(BatchBytes source, BitSet kept, int from, int to, long base) {
+    private @Nullable List<BatchBytes> encodeApart(BatchBytes source, BitSet kept, int from, int to, long base) {
         int first = kept.nextSetBit(from);
         int last = kept.previousSetBit(to - 1);
         IntPredicate wanted = index -> index >= first && index <= last && kept.get(index);
@@ -164,14 +167,16 @@ final class CopyWriter {
         int middle = first + (last - first + 1) / 2;
         return first < last
                         && encodeApart(source, kept, first, middle, base) instanceof List<BatchBytes> head
-                        && encodeApart(source, kept, middle, to, head.getLast().endOffset()) instanceof List<BatchBytes> tail
+                        && encodeApart(source, kept, middle, to, head.getLast().endOffset())
+                                instanceof List<BatchBytes> tail
                 ? Stream.concat(head.stream(), tail.stream()).toList()
                 : null;
     }
 
     /** Unchanged, it takes no more room than it did. */
     private void addWhole(BatchBytes source, BitSet kept, List<Payload> entries) {
-        boolean overlaps = source.endOffset() > endOffset || (!copies.isEmpty() && source.baseOffset() < copies.getLast().endOffset());
+        boolean overlaps = source.endOffset() > endOffset
+                || (!copies.isEmpty() && source.baseOffset() < copies.getLast().endOffset());
         if (overlaps || !leaveOthersOver(source, kept)) {
             throw new StepFailedException("compressed anew, a message of the batch at offset %d is too large to store"
                     .formatted(source.baseOffset()));

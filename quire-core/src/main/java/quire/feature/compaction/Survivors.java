@@ -18,7 +18,7 @@ final class Survivors {
     private final QueuedJobs jobs;
     private final long tombstonesFrom;
     private final long earlierLeftoversTo;
- private final boolean mayLeaveOver;
+    private final boolean mayLeaveOver;
 
     /** There was no room for the keys of the earlier leftovers from here on. */
     private long unjudgedFrom = Long.MAX_VALUE;
@@ -32,12 +32,13 @@ final class Survivors {
 
     private long lastTombstone = Cleaning.NO_TOMBSTONE;
 
-    Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo, boolean mayLeaveOver) {
+    Survivors(
+            LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo, boolean mayLeaveOver) {
         this.latest = latest;
         this.jobs = jobs;
         this.tombstonesFrom = tombstonesFrom;
         this.earlierLeftoversTo = earlierLeftoversTo;
-this.mayLeaveOver = mayLeaveOver;
+        this.mayLeaveOver = mayLeaveOver;
     }
 
     /** For the cleaned batches from the first leftover on, before any uncleaned key is noted. */
@@ -131,10 +132,10 @@ this.mayLeaveOver = mayLeaveOver;
     }
 
     long renewedFrom() {
- return renewedFrom;
-}
+        return renewedFrom;
+    }
 
-long lastTombstone() {
+    long lastTombstone() {
         return lastTombstone;
     }
 

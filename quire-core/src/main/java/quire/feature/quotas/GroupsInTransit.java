@@ -20,7 +20,8 @@ final class GroupsInTransit {
     void noteDeparture(int node, Map<String, Held> holdings) {
         Map<String, Held> byTenant = new HashMap<>(holdings);
         if (byNode.get(node) instanceof Departure earlier) {
-            earlier.byTenant().forEach((tenant, held) -> byTenant.merge(tenant, held, (now, then) -> now.plus(then.beyond(now))));
+            earlier.byTenant()
+                    .forEach((tenant, held) -> byTenant.merge(tenant, held, (now, then) -> now.plus(then.beyond(now))));
         }
         byNode.put(node, new Departure(byTenant, tick + LOADING_TICKS));
     }
@@ -28,7 +29,10 @@ final class GroupsInTransit {
     /** @param counted by node, what counts for it anyway */
     Held of(String tenant, IntFunction<Held> counted) {
         return byNode.entrySet().stream()
-                .map(each -> each.getValue().byTenant().getOrDefault(tenant, Held.NOTHING).beyond(counted.apply(each.getKey())))
+                .map(each -> each.getValue()
+                        .byTenant()
+                        .getOrDefault(tenant, Held.NOTHING)
+                        .beyond(counted.apply(each.getKey())))
                 .reduce(Held.NOTHING, Held::plus);
     }
 

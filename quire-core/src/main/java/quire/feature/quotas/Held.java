@@ -26,7 +26,10 @@ public record Held(long groups, long members, long bytes) {
 
     /** By how much it exceeds another in each respect, if at all. */
     Held beyond(Held other) {
-        return new Held(Math.max(0, groups - other.groups), Math.max(0, members - other.members), Math.max(0, bytes - other.bytes));
+        return new Held(
+                Math.max(0, groups - other.groups),
+                Math.max(0, members - other.members),
+                Math.max(0, bytes - other.bytes));
     }
 
     void write(ByteWriter out) {

@@ -1,7 +1,5 @@
 package quire.feature.quotas;
 
-import quire.model.metadata.JournalKind;
-import quire.model.metadata.JournalRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +21,8 @@ import quire.feature.quotas.QuotaMessage.HoldingsCounted;
 import quire.feature.quotas.QuotaMessage.HoldingsHeard;
 import quire.feature.quotas.QuotaMessage.TenantHolding;
 import quire.model.WatchedFuture;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
@@ -120,7 +120,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     @Override
     public void onMetadata() {
- followCoordinators();
+        followCoordinators();
         if (topology.nodes().equals(node.cluster().topology().nodes())) {
             return;
         }
@@ -133,7 +133,9 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     private void followCoordinators() {
         for (JournalRow row : node.cluster().topology().journals()) {
-            if (row.kind() == JournalKind.GROUPS && coordinators.put(row.id(), row.leader()) instanceof Integer former && former != row.leader()) {
+            if (row.kind() == JournalKind.GROUPS
+                    && coordinators.put(row.id(), row.leader()) instanceof Integer former
+                    && former != row.leader()) {
                 if (former == node.config().self().node()) {
                     inTransit.noteDeparture(former, holdings.announced);
                 } else if (peers.get(former) instanceof Peer peer && peer.counts()) {
@@ -151,9 +153,9 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
             peer.untold.addAll(holdings.announced.keySet());
         }
         if (counted && !peer.counts()) {
- inTransit.noteDeparture(id, peer.holdings);
-}
-if (counted != peer.counts()) {
+            inTransit.noteDeparture(id, peer.holdings);
+        }
+        if (counted != peer.counts()) {
             peer.holdings.keySet().forEach(this::addUp);
         }
     }
@@ -161,7 +163,7 @@ if (counted != peer.counts()) {
     @Override
     public void tick() {
         rounds = 0;
- inTransit.tick().forEach(this::addUp);
+        inTransit.tick().forEach(this::addUp);
         reviewLimits();
         announce();
         if (!toCount.isEmpty()) {
@@ -240,8 +242,14 @@ if (counted != peer.counts()) {
     }
 
     private void addUp(String tenant) {
-        Held moving = inTransit.of(tenant, id -> peers.get(id) instanceof Peer peer ? peer.countedOf(tenant) : holdings.announced.getOrDefault(tenant, Held.NOTHING));
-        holdings.setElsewhere(tenant, peers.values().stream().map(peer -> peer.countedOf(tenant)).reduce(moving, Held::plus));
+        Held moving = inTransit.of(
+                tenant,
+                id -> peers.get(id) instanceof Peer peer
+                        ? peer.countedOf(tenant)
+                        : holdings.announced.getOrDefault(tenant, Held.NOTHING));
+        holdings.setElsewhere(
+                tenant,
+                peers.values().stream().map(peer -> peer.countedOf(tenant)).reduce(moving, Held::plus));
     }
 
     /** All the refusals of one tick share a question to each node that has announced something of their tenants. */

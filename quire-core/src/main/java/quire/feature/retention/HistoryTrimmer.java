@@ -1,9 +1,9 @@
 package quire.feature.retention;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import quire.feature.compaction.Cleanings;
 import quire.feature.retention.LimitCheck.Due;
@@ -26,17 +26,16 @@ import quire.spi.JournalContext;
 final class HistoryTrimmer {
     private static final int MAX_MEASURED = 4096;
 
-private final JournalContext journal;
+    private final JournalContext journal;
     private final Catalog catalog;
     private final LimitCheck limitCheck;
     private final AwaitedLetters letters;
-
 
     /** Cleaned copies whose listed size a search has confirmed. One that is forgotten is searched again. */
     private final SequencedSet<ListedPiece> measured = new LinkedHashSet<>();
 
     HistoryTrimmer(JournalContext journal, Catalog catalog, LimitCheck limitCheck, AwaitedLetters letters) {
- this.letters = letters;
+        this.letters = letters;
         this.limitCheck = limitCheck;
         this.journal = journal;
         this.catalog = catalog;
@@ -88,7 +87,9 @@ private final JournalContext journal;
         if (!query.isForRetention()
                 && location.startOffset() == row.startOffset()
                 && location.bytesLeft() == row.retainedBytes()) {
-            if (row.isCopy() && measured.add(new ListedPiece(query.partitionId(), row)) && measured.size() > MAX_MEASURED) {
+            if (row.isCopy()
+                    && measured.add(new ListedPiece(query.partitionId(), row))
+                    && measured.size() > MAX_MEASURED) {
                 measured.removeFirst();
             }
             return null;

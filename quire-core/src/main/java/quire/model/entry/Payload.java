@@ -164,7 +164,8 @@ public sealed interface Payload
             long tombstonesFrom,
             long lastTombstone,
             @Since(2) long leftoversFrom,
-            @Since(2) long leftoversTo, @Since(2) long renewedFrom)
+            @Since(2) long leftoversTo,
+            @Since(2) long renewedFrom)
             implements Payload {
         void write(ByteWriter out) {
             out.int32(journal)
@@ -177,7 +178,8 @@ public sealed interface Payload
                     .int64(tombstonesFrom)
                     .int64(lastTombstone)
                     .int64(leftoversFrom)
-                    .int64(leftoversTo).int64(renewedFrom);
+                    .int64(leftoversTo)
+                    .int64(renewedFrom);
         }
 
         static SwapInCopies read(ByteReader in) {
@@ -188,7 +190,8 @@ public sealed interface Payload
                     in.struct(OffsetGaps::read),
                     in.structs(Trim::read),
                     in.structs(SealedPiece::read),
-                    in.struct(TimeMarks::read), in.int64(),
+                    in.struct(TimeMarks::read),
+                    in.int64(),
                     in.int64(),
                     in.int64(),
                     in.int64(),

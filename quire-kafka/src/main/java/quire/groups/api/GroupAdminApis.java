@@ -1,6 +1,5 @@
 package quire.groups.api;
 
-import quire.kafka.names.PatternVariants;
 import static quire.groups.coordinator.EmbeddedGroupCoordinator.caller;
 
 import java.util.List;
@@ -37,6 +36,7 @@ import quire.kafka.AuthorizedOperations;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.names.PatternVariants;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Audited;
 import quire.kafka.spec.Cost;
@@ -175,9 +175,9 @@ public final class GroupAdminApis {
                     groups.stream().flatMap(group -> group.members().stream()).forEach(member -> {
                         dropDeletedTopics(member.assignment());
                         dropDeletedTopics(member.targetAssignment());
- if (member.subscribedTopicRegex() instanceof String stored) {
- member.setSubscribedTopicRegex(PatternVariants.original(stored));
- }
+                        if (member.subscribedTopicRegex() instanceof String stored) {
+                            member.setSubscribedTopicRegex(PatternVariants.original(stored));
+                        }
                     });
                     return new ConsumerGroupDescribeResponseData()
                             .setGroups(groups.stream()

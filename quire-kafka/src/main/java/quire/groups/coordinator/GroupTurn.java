@@ -1,12 +1,12 @@
 package quire.groups.coordinator;
 
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -86,7 +86,8 @@ public final class GroupTurn {
         joined = true;
     }
 
-    public CompletableFuture<ConsumerGroupHeartbeatResponseData> heartbeat(RequestContext context, ConsumerGroupHeartbeatRequestData request) {
+    public CompletableFuture<ConsumerGroupHeartbeatResponseData> heartbeat(
+            RequestContext context, ConsumerGroupHeartbeatRequestData request) {
         requireLoaded();
         shard.patterns.choosePattern(request, caller);
         admission().heartbeat(caller, request);

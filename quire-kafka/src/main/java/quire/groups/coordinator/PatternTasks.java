@@ -1,7 +1,5 @@
 package quire.groups.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import quire.kafka.names.PatternVariants;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,16 +12,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
+import org.jspecify.annotations.Nullable;
 import quire.groups.scheduling.PatternMatcher;
 import quire.kafka.Caller;
 import quire.kafka.names.Namespace;
+import quire.kafka.names.PatternVariants;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
@@ -34,7 +33,7 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     private final PatternMatcher matcher;
     private final Catalog catalog;
     private final Set<String> scheduled = new HashSet<>();
-    
+
     private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
     private final Map<String, PatternSubscribers> subscribersByGroup = new HashMap<>();
@@ -49,7 +48,9 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
 
     /** Puts in the request the pattern that is to be stored, if that differs. */
     void choosePattern(ConsumerGroupHeartbeatRequestData request, Caller caller) {
-        if (request.memberEpoch() >= 0 && shard.group(request.groupId()) instanceof ConsumerGroup group && patternOf(request, group) instanceof String pattern) {
+        if (request.memberEpoch() >= 0
+                && shard.group(request.groupId()) instanceof ConsumerGroup group
+                && patternOf(request, group) instanceof String pattern) {
             String chosen = subscribersOf(group).choose(pattern, caller, group);
             if (request.subscribedTopicRegex() != null || !chosen.equals(pattern)) {
                 request.setSubscribedTopicRegex(chosen);
@@ -58,7 +59,9 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     }
 
     void noteHeartbeat(ConsumerGroupHeartbeatRequestData request, Caller caller) {
-        if (request.memberEpoch() >= 0 && shard.group(request.groupId()) instanceof ConsumerGroup group && patternOf(request, group) instanceof String pattern) {
+        if (request.memberEpoch() >= 0
+                && shard.group(request.groupId()) instanceof ConsumerGroup group
+                && patternOf(request, group) instanceof String pattern) {
             subscribersOf(group).note(pattern, caller, group);
         }
     }
@@ -83,15 +86,19 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
         GroupTurn turn = Objects.requireNonNull(shard.turn());
         String groupId = turn.groupId();
         ConsumerGroup group = shard.group(groupId) instanceof ConsumerGroup existing ? existing : null;
-        Map<String, Caller> subscribers = group == null ? Map.of() : subscribersOf(group).byPattern();
+        Map<String, Caller> subscribers =
+                group == null ? Map.of() : subscribersOf(group).byPattern();
         // After a failover it waits to hear from each pattern's member. The library asks again at a later heartbeat.
-        boolean knowsAll = group == null || subscribers.keySet().containsAll(group.resolvedRegularExpressions().keySet());
+        boolean knowsAll = group == null
+                || subscribers
+                        .keySet()
+                        .containsAll(group.resolvedRegularExpressions().keySet());
         if (!knowsAll || !scheduled.add(key)) {
             return false;
         }
         Caller caller = turn.caller();
         wanted.add(groupId);
-        
+
         match(task, groupId, caller, caller.namespace())
                 .thenCompose(matches -> matchAsOthersSee(matches, task, groupId, caller, subscribers))
                 .<R>thenApply(PatternTasks::asResult)
@@ -156,7 +163,7 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     /** Stops matching for a group that has lost its members. */
     void abandon(String groupId) {
         subscribersByGroup.remove(groupId);
-        
+
         wanted.remove(groupId);
     }
 

@@ -1,9 +1,9 @@
 package quire.kafka.compat;
 
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import quire.kafka.net.InFlightRequest;
 import quire.model.entry.BatchBytes;
 
@@ -17,7 +17,7 @@ public enum ClientProfile {
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
     private static final int KAFKAJS_GREETING_VERSION = 2;
     private static final int SARAMA_TIMEOUT_MILLIS = 10_000;
- private static final int LAST_INIT_OF_OLD_SARAMA = 1;
+    private static final int LAST_INIT_OF_OLD_SARAMA = 1;
 
     /** A binding gives its own version first, as in {@code 2.14.0-rdkafka-2.14.1}. */
     private static final Pattern LIBRDKAFKA_VERSION = Pattern.compile("(?:.*rdkafka-)?(\\d{1,3})\\.(\\d{1,3})");
@@ -42,7 +42,7 @@ public enum ClientProfile {
                 && !request.hasGreetedOtherThanIn(KAFKAJS_GREETING_VERSION)
                 && batch.length() >= BatchBytes.HEADER_BYTES
                 && batch.leaderEpoch() == 0
- && (batch.producerEpoch() <= 0 || batch.isTransactional())
+                && (batch.producerEpoch() <= 0 || batch.isTransactional())
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
         String clientId = request.header().clientId();
         boolean isSarama = !request.hasGreeted()

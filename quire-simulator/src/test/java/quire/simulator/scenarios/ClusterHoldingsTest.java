@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.quotas.GroupHoldings;
 import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
@@ -81,7 +80,6 @@ class ClusterHoldingsTest {
     }
 
     @Test
-    
     void aDeadNodesGroupsCountForAsLongAsOthersNeedToLoadThem() {
         fillLast();
         last.kill();

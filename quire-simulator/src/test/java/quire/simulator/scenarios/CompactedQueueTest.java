@@ -95,9 +95,9 @@ class CompactedQueueTest {
         private void configureGroup(String name, String value) {
             cluster.administer(
                     new AdminCommand.ConfigureGroup("acme.workers", TenantId.NONE, Map.of(name, value), List.of()));
-    }
+        }
 
-@Test
+        @Test
         void aTombstonesTimeBeginsWhenTheValueThatAJobHeldBackGoes() {
             order(QueueOrder.Verb.START);
             write("a=1", "a=", "b=1");
@@ -105,7 +105,8 @@ class CompactedQueueTest {
             say(0, 1, Acknowledgement.Type.RELEASE);
             say(1, 3, Acknowledgement.Type.ACCEPT);
             compactPromptly();
-            cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(CleanupPolicy.DELETE_RETENTION_MS, "30000"), List.of()));
+            cluster.administer(new AdminCommand.ConfigureTopic(
+                    orders.topic().number(), Map.of(CleanupPolicy.DELETE_RETENTION_MS, "30000"), List.of()));
             assertThat(readAfter(ofSeconds(45))).containsExactly("a=1", "a=", "b=1");
 
             order(QueueOrder.Verb.DROP);

@@ -1,9 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.feature.retention.TrimMessage;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -12,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.feature.compaction.Cleaner;
+import quire.feature.retention.TrimMessage;
 import quire.model.Outcome;
 import quire.model.Piece;
 import quire.model.metadata.AdminCommand;
@@ -181,7 +181,10 @@ class CompactionTest extends MovedPartitionStory {
     @ValueSource(booleans = {false, true})
     void messagesThatAreDeletedDuringACleaningAreNoLongerCounted(boolean losesTheFirstSearch) {
         var answers = new AtomicInteger();
-        cluster.network().hold(sent -> losesTheFirstSearch && sent.message() instanceof TrimMessage.TrimsLocated && answers.getAndIncrement() == 0);
+        cluster.network()
+                .hold(sent -> losesTheFirstSearch
+                        && sent.message() instanceof TrimMessage.TrimsLocated
+                        && answers.getAndIncrement() == 0);
         write(IntStream.range(0, 10)
                 .mapToObj(i -> "key" + i + "=" + "x".repeat(9000))
                 .toArray(String[]::new));

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.model.OffsetGaps.Gap;
 import quire.model.Outcome;
@@ -258,12 +259,7 @@ class OffsetJumpTest extends LossStory {
 
     @Test
     void aPartitionWithNoIdLeftForAJumpIsNamedInTheStatusUntilItsOldestPieceGoes() {
-        useAllIdsThatMovesMay();
-        for (int loss = 0; loss < Piece.IDS_KEPT_FOR_JUMPS; loss++) {
-            goBackTo(backUp(orders.journal()));
-            write("new");
-        }
-        goBackTo(backUp(orders.journal()));
+        useAllIdsAndLoseOnceMore();
 
         Attempt refused = orders.produce("refused");
         cluster.runFor(ofSeconds(60));
@@ -274,6 +270,26 @@ class OffsetJumpTest extends LossStory {
         write("last");
         assertThat(warningsOfRefusals()).isEmpty();
         assertThat(orders.consumeAll()).hasSize(Piece.IDS_KEPT_FOR_JUMPS + 1).endsWith("last");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A piece can take only the next id", withExceptions = AssertionError.class)
+    void aPartitionJumpsAfterAnyNumberOfMovesAndLosses() {
+        useAllIdsAndLoseOnceMore();
+
+        Attempt attempt = orders.produce("last");
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(attempt.awaitOutcome()).isEqualTo(Outcome.OK);
+    }
+
+    private void useAllIdsAndLoseOnceMore() {
+        useAllIdsThatMovesMay();
+        for (int loss = 0; loss < Piece.IDS_KEPT_FOR_JUMPS; loss++) {
+            goBackTo(backUp(orders.journal()));
+            write("new");
+        }
+        goBackTo(backUp(orders.journal()));
     }
 
     private List<String> warningsOfRefusals() {

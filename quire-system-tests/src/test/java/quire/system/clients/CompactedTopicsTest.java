@@ -1,9 +1,8 @@
 package quire.system.clients;
 
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +37,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -165,13 +165,26 @@ class CompactedTopicsTest {
         // Its halves are alike, and further apart than a cleaning's compressor looks.
         byte[] noise = new byte[5 << 20];
         new Random(1).nextBytes(noise);
-        byte[] big = ByteBuffer.allocate(14 << 20).put(noise).put(9 << 20, noise).array();
-        Map<String, Object> tight = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "max.request.size", 20 << 20, "batch.size", 20 << 20,
-                "linger.ms", 60_000, "compression.type", "zstd", "compression.zstd.level", 20);
+        byte[] big =
+                ByteBuffer.allocate(14 << 20).put(noise).put(9 << 20, noise).array();
+        Map<String, Object> tight = Map.of(
+                "bootstrap.servers",
+                CLUSTER.bootstrap(),
+                "max.request.size",
+                20 << 20,
+                "batch.size",
+                20 << 20,
+                "linger.ms",
+                60_000,
+                "compression.type",
+                "zstd",
+                "compression.zstd.level",
+                20);
         try (var producer = new KafkaProducer<>(tight, new StringSerializer(), new ByteArraySerializer())) {
             for (var batch : List.of(List.of("replaced"), List.of("deleted", "big"), List.of("replaced"))) {
                 for (String key : batch) {
-                    var _ = producer.send(new ProducerRecord<>("inseparable", key, key.equals("big") ? big : new byte[1]));
+                    var _ = producer.send(
+                            new ProducerRecord<>("inseparable", key, key.equals("big") ? big : new byte[1]));
                 }
                 producer.flush();
             }
@@ -179,8 +192,13 @@ class CompactedTopicsTest {
         }
 
         try (var consumer = consumer(CLUSTER.bootstrap(), "inseparable")) {
-            Await.until("the old value is gone", LIMIT, () -> readToEnd(consumer, 0).getFirst().offset() > 0);
-            assertThat(readToEnd(consumer, 0)).map(Message::key).containsExactly("deleted", "big", "replaced", "deleted");
+            Await.until(
+                    "the old value is gone",
+                    LIMIT,
+                    () -> readToEnd(consumer, 0).getFirst().offset() > 0);
+            assertThat(readToEnd(consumer, 0))
+                    .map(Message::key)
+                    .containsExactly("deleted", "big", "replaced", "deleted");
         }
         CLUSTER.admin().deleteTopics(List.of("inseparable")).all().get();
     }

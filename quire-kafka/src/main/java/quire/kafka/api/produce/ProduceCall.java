@@ -1,6 +1,5 @@
 package quire.kafka.api.produce;
 
-import quire.model.metadata.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +31,7 @@ import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.model.metadata.Versions;
 
 /**
  * One Produce request: validate, locate, append, answer.

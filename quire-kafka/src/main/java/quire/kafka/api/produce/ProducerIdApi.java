@@ -1,6 +1,5 @@
 package quire.kafka.api.produce;
 
-import quire.kafka.compat.ClientProfile;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -14,6 +13,7 @@ import quire.broker.Broker;
 import quire.kafka.Caller;
 import quire.kafka.acl.LoginRights;
 import quire.kafka.api.transaction.TransactionApis;
+import quire.kafka.compat.ClientProfile;
 import quire.kafka.spec.ApiSpec;
 import quire.kafka.spec.Audited;
 import quire.kafka.spec.Cost;
