@@ -1,5 +1,6 @@
 package quire.registry;
 
+import quire.feature.heap.HeapFeature;
 import java.util.List;
 import quire.feature.compaction.CompactionFeature;
 import quire.feature.moves.MovesFeature;
@@ -34,6 +35,7 @@ public final class Features {
             new TransactionsFeature(), // messages 240 to 251
             new QuotasFeature(), // messages 144 to 151
             HoldingsExchange::new,
+            new HeapFeature(), // messages 236 to 239
             new UsageFeature()); // messages 128 to 143
 
     private Features() {}

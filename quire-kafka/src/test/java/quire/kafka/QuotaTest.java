@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -228,14 +230,18 @@ class QuotaTest {
         assertThat(counted.of("acme").requests()).isOne();
     }
 
-    @Test
-    void theAccountsOfTenantsThatAreGoneDoNotPileUp() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theAccountsOfTenantsThatAreGoneDoNotPileUp(boolean haveLeftRows) {
         try (TestServer open = new TestServer();
                 RawClient client = new RawClient(open.port)) {
             open.broker.change(new Change.PutTenant(new Tenant("acme", List.of(), Map.of())));
             write(client, open.broker.createTopic("acme.orders", 1).name());
 
             for (int i = 0; i < 500; i++) {
+                if (haveLeftRows) {
+                    open.broker.change(new Change.RemoveTenant("trial" + i));
+                }
                 Topic trial = open.broker.createTopic("trial" + i + ".orders", 1);
                 Requests.send(client, trial.name(), 0, Requests.batch("hello"));
                 assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);

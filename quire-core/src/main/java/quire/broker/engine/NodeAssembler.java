@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.spi.HeapRoom;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,7 @@ final class NodeAssembler {
                 journal -> TenantBytes.mayHoldUnappliedTrim(store.replica(journal)),
                 messenger,
                 calls,
-                barrier);
+                barrier, () -> services.get(HeapRoom.class));
         var writePaths = new WritePathFactory(
                 quietWindow,
                 hotWindow,

@@ -1,5 +1,7 @@
 package quire.broker.write;
 
+import java.util.function.Supplier;
+import quire.spi.HeapRoom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -25,8 +27,6 @@ import quire.spi.ReadBarrier;
 
 /** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
 public final class SpaceAdmission implements NodeService {
-    private static final long UNCOUNTED = -1;
-
     private final ClusterState cluster;
     private final IntFunction<@Nullable JournalState> held;
     private final Tenants tenants;
@@ -35,9 +35,7 @@ public final class SpaceAdmission implements NodeService {
     private final QuietReserve reserve;
     private final ArchivePace pace;
     private final ReadBarrier barrier;
-
-    /** In all of this node's replicas. It is counted at most once in a tick. */
-    private long heldPartitions = UNCOUNTED;
+    private final Supplier<HeapRoom> heap;
 
     /**
      * @param inSync gives a journal's committed state, or null unless this node is in its in-sync set
@@ -55,7 +53,7 @@ public final class SpaceAdmission implements NodeService {
             IntPredicate mayHoldUnappliedTrim,
             Network network,
             PeerCalls calls,
-            ReadBarrier barrier) {
+            ReadBarrier barrier, Supplier<HeapRoom> heap) {
         TenantBytes local = new TenantBytes(
                 cluster.catalog(),
                 journal -> inSync.apply(journal) instanceof JournalState state
@@ -72,6 +70,7 @@ public final class SpaceAdmission implements NodeService {
                 new TenantBytes(cluster.catalog(), inSync, leads), tenant -> holdsMost(tenant, cluster, held));
         this.pace = new ArchivePace(cluster);
         this.barrier = barrier;
+this.heap = heap;
     }
 
     /**
@@ -115,17 +114,12 @@ public final class SpaceAdmission implements NodeService {
         };
     }
 
-    /** Whether it would open a partition too many. The followers are taken to hold about as many as this node. */
+    /** Whether it would open a partition too many. */
     boolean lacksHeapFor(ProducedBatch write, int journal) {
         if (!(held.apply(journal) instanceof JournalState own) || own.partition(write.pieceId()) != null) {
             return false;
         }
-        if (heldPartitions == UNCOUNTED) {
-            heldPartitions = cluster.topology().journals().stream()
-                    .mapToLong(row -> held.apply(row.id()) instanceof JournalState state ? state.partitionCount() : 0)
-                    .sum();
-        }
-        return heldPartitions >= HeapLimits.writtenPartitions(cluster.topology(), journal);
+        return heap.get().fullness(HeapRoom.Use.PARTITIONS, journal) >= 1;
     }
 
     /** Whether the disks are full, and mostly of other tenants' messages or of something else. */
@@ -172,7 +166,6 @@ public final class SpaceAdmission implements NodeService {
 
     @Override
     public void tick() {
-        heldPartitions = UNCOUNTED;
         census.tick();
         quota.tick();
         reserve.tick();

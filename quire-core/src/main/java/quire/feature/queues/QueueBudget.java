@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import quire.model.metadata.HeapLimits;
+import quire.spi.HeapRoom;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -14,7 +16,7 @@ import quire.spi.JournalContext;
 /**
  * Bounds the queues' part of one journal's state, which travels whole to a replica that catches up. It goes by each row's
  * {@linkplain QueueState#weightOf weight}, so no acknowledgement is ever refused for lack of room. Every replica holds that state, so a journal
- * has an even share of the smallest heap among them. It may borrow from other journals while its leader holds little in all.
+ * has an even share of the smallest heap among them. It may borrow from other journals while its nodes hold little in all.
  */
 public final class QueueBudget {
     public static final int MAX_GROUPS_PER_PARTITION = 200;
@@ -22,9 +24,6 @@ public final class QueueBudget {
     private static final long MAX_JOURNAL_BYTES = 8 << 20;
     private static final long MIN_JOURNAL_BYTES = 512 << 10;
     private static final long MAX_TENANT_BYTES = MAX_JOURNAL_BYTES / 4;
-
-    /** The rows may take twice their weight in memory, and the leader has them twice. */
-    private static final int HEAP_BYTES_PER_BYTE = 16;
 
     /** A journal may have so many shares, while the node uses less than this part of all its own. */
     private static final int BORROWED_SHARES = 4;
@@ -38,14 +37,14 @@ public final class QueueBudget {
     private final Object2LongOpenHashMap<String> extraByTenant = new Object2LongOpenHashMap<>();
 
     private final JournalContext journal;
-    private final LongSupplier weightOnNode;
+    private final QueueNode node;
     private long extra;
     private @Nullable Topology measured;
     private long journalBytes;
     private long nodeBytes;
 
-    QueueBudget(JournalContext journal, Supplier<Queues> committed, LongSupplier weightOnNode) {
-        this.weightOnNode = weightOnNode;
+    QueueBudget(JournalContext journal, Supplier<Queues> committed, QueueNode node) {
+        this.node = node;
         this.journal = journal;
         this.committed = committed;
     }
@@ -71,11 +70,11 @@ public final class QueueBudget {
         if (spare >= (long) Deliveries.MAX_UNFINISHED * Range.BYTES) {
             return spare;
         }
-        long onNode = weightOnNode.getAsLong();
-        if (onNode < nodeBytes / BORROWED_SHARES) {
+        double fullness = Math.max((double) node.weight() / nodeBytes, node.heapFullness(HeapRoom.Use.QUEUES, journal.id()));
+        if (fullness * BORROWED_SHARES < 1) {
             spare = spareOf(Math.min(MAX_JOURNAL_BYTES, BORROWED_SHARES * journalBytes), own, all);
         }
-        return all < 2 * journalBytes || onNode / 2 < nodeBytes ? Math.max(spare, ASSURED_BYTES - own) : spare;
+        return all < 2 * journalBytes || fullness < 2 ? Math.max(spare, ASSURED_BYTES - own) : spare;
     }
 
     private static long spareOf(long share, long own, long all) {
@@ -90,13 +89,13 @@ public final class QueueBudget {
             journalBytes = MAX_JOURNAL_BYTES;
             nodeBytes = Long.MAX_VALUE;
             for (Integer id : journal.row().replicas()) {
-                if (topology.node(id) instanceof NodeInfo node && node.heapBytes() > 0) {
-                    nodeBytes = Math.min(nodeBytes, node.heapBytes() / HEAP_BYTES_PER_BYTE);
+                if (topology.node(id) instanceof NodeInfo replica && replica.heapBytes() > 0) {
+                    nodeBytes = Math.min(nodeBytes, replica.heapBytes() / HeapLimits.BYTES_PER_QUEUE_BYTE);
                     long replicas = topology.journals().stream()
                             .filter(row -> row.replicas().contains(id))
                             .count();
                     journalBytes = Math.clamp(
-                            node.heapBytes() / HEAP_BYTES_PER_BYTE / Math.max(1, replicas),
+                            replica.heapBytes() / HeapLimits.BYTES_PER_QUEUE_BYTE / Math.max(1, replicas),
                             MIN_JOURNAL_BYTES,
                             journalBytes);
                 }

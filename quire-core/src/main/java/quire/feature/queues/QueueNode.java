@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import quire.spi.HeapRoom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,10 @@ final class QueueNode {
                 .mapToLong(JournalQueues::weight)
                 .sum();
     }
+
+    double heapFullness(HeapRoom.Use use, int journal) {
+return context.service(HeapRoom.class).fullness(use, journal);
+}
 
     int leaderOf(int journal) {
         return context.cluster().topology().leaderOf(journal);

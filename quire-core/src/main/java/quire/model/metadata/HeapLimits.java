@@ -2,29 +2,33 @@ package quire.model.metadata;
 
 import java.util.Collection;
 
-/** How many topics and written partitions fit in the nodes' heaps. Both are three to four times what the manual advises. */
+/** How much heap a node needs for each thing that it holds. For topics and partitions, that allows three to four times what the manual advises. */
 public final class HeapLimits {
     /** About three times what each takes, since groups, producers and requests need the rest. */
-    private static final int BYTES_PER_WRITTEN_PARTITION = 768;
+    public static final int BYTES_PER_WRITTEN_PARTITION = 768;
 
     private static final int BYTES_PER_TOPIC = 1536;
+
+    /** The rows may take twice their weight in memory, and the leader has them twice. */
+    public static final int BYTES_PER_QUEUE_BYTE = 16;
+
+    /** They take about twice their weight, and may have twice their share while transactions are open. */
+    public static final int BYTES_PER_TRANSACTIONAL_ID_BYTE = 16;
+
+    /** They take about three times their weight, and small tenants may take them to twice their share. */
+    public static final int BYTES_PER_OPEN_TRANSACTION_BYTE = 48;
 
     /** No node runs with less. */
     private static final long LEAST_HEAP_BYTES = 64 << 20;
 
     private HeapLimits() {}
 
-    /** For each of the journal's nodes, over all the replicas that it holds. */
-    public static long writtenPartitions(Topology topology, int journal) {
-        return smallestHeap(topology, topology.journal(journal).replicas()) / BYTES_PER_WRITTEN_PARTITION;
-    }
-
     /** Every node holds them all. */
     static long topics(Topology topology) {
         return smallestHeap(topology, topology.nodes().keySet()) / BYTES_PER_TOPIC;
     }
 
-    private static long smallestHeap(Topology topology, Collection<Integer> nodes) {
+    public static long smallestHeap(Topology topology, Collection<Integer> nodes) {
         long smallest = Long.MAX_VALUE;
         for (int id : nodes) {
             if (topology.node(id) instanceof NodeInfo node && node.heapBytes() > 0) {

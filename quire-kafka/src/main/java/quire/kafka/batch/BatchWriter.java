@@ -95,6 +95,11 @@ final class BatchWriter implements AutoCloseable {
         return flushedBytes + pending.position();
     }
 
+    /** Without what the compressor still holds. */
+int compressedBytes() {
+return bytes.position() + pending.position();
+}
+
     /** With a stored batch's leader epoch and kind of timestamp, but no producer. */
     BatchBytes buildLike(BatchBytes model) {
         return build(

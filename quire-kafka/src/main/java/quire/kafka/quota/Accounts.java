@@ -94,18 +94,18 @@ public final class Accounts {
             background.execute(() -> {
                 byTenant.entrySet()
                         .removeIf(entry ->
-                                isGone(entry.getKey()) && entry.getValue().connections() == 0);
+                                entry.getValue().isFormer() || (isGone(entry.getKey()) && entry.getValue().connections() == 0));
                 pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
             });
         }
         return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, rates, changed::add));
     }
 
-    /** Whether the name was only ever used for topics, and has none left. Its bill is kept elsewhere. */
+    /** Whether the name has neither a tenant nor topics. Its bill is kept elsewhere. */
     private boolean isGone(String tenant) {
         // A starting node knows of no tenant yet.
         return broker.cluster().version() > 0
-                && tenants.row(tenant) == null
+                && tenants.named(tenant) == null
                 && broker.cluster().catalog().topicsOf(tenant).isEmpty();
     }
 

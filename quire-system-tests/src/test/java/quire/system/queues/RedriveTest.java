@@ -1,5 +1,7 @@
 package quire.system.queues;
 
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,14 +42,17 @@ class RedriveTest extends TenantWithQueues {
         assertThat(valuesIn("race")).isEqualTo(jobs);
     }
 
-    @Test
-    void redriveThatFindsAStepWrittenButNotSavedWritesNothingTwice() throws Exception {
-        createQueueWithLetters("crash");
-        producer.send(letter("crash", "crash", "crash", "job")).get();
-        var letters = new TopicPartition("crash-dead", 0);
+    @ParameterizedTest
+    @CsvSource({"crash, 0, 0", "expired-copies, 0, 2", "expired-letter, 1, 0", "expired-both, 1, 2"})
+    void redriveThatFindsAStepWrittenButNotSavedWritesNothingTwice(String name, int goneLetters, int goneCopies) throws Exception {
+        createQueueWithLetters(name);
+        List<String> jobs = numbered(2);
+        jobs.forEach(job -> producer.send(letter(name, name, name, job)));
+        producer.flush();
+        var letters = new TopicPartition(name + "-dead", 0);
         var halfDone = new OffsetAndMetadata(
                 0,
-                "redrive %s step=%d,0,1"
+                "redrive %s step=%d,0,2"
                         .formatted(
                                 requireNonNull(admin.describeTopics(List.of(letters.topic()))
                                                 .allTopicNames()
@@ -61,14 +66,16 @@ class RedriveTest extends TenantWithQueues {
                                         .getFirst()
                                         .producerId()));
 
-        for (int run = 0; run < 2; run++) {
-            admin.alterConsumerGroupOffsets("crash-redrive", Map.of(letters, halfDone))
-                    .all()
-                    .get();
-            assertThat(quire("redrive crash")).contains("Redrove 1 messages");
-        }
+        admin.alterConsumerGroupOffsets(name + "-redrive", Map.of(letters, halfDone)).all().get();
+        assertThat(quire("redrive " + name)).contains("Redrove 2 messages");
+        assertThat(valuesIn(name)).isEqualTo(jobs);
+        var source = new TopicPartition(name, 0);
+        admin.deleteRecords(Map.of(letters, RecordsToDelete.beforeOffset(goneLetters), source, RecordsToDelete.beforeOffset(goneCopies))).all().get();
 
-        assertThat(valuesIn("crash")).containsExactly("job");
+        admin.alterConsumerGroupOffsets(name + "-redrive", Map.of(letters, halfDone)).all().get();
+        assertThat(quire("redrive " + name)).contains("Redrove " + (2 - goneLetters));
+
+        assertThat(admin.listOffsets(Map.of(source, OffsetSpec.latest())).partitionResult(source).get().offset()).isEqualTo(2);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package quire.feature.transactions.coordinator;
 
+import quire.spi.HeapRoom;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -73,7 +74,7 @@ final class ActiveCoordinator implements TransactionRules.Facts {
         this.limits = new IdLimits(
                 node.cluster().catalog().tenants(),
                 this::table,
-                () -> JournalCoordinator.allActiveOn(node).map(ActiveCoordinator::table));
+                () -> JournalCoordinator.allActiveOn(node).map(ActiveCoordinator::table), () -> node.service(HeapRoom.class).fullness(HeapRoom.Use.TRANSACTIONAL_IDS, journal.id()));
         this.sender = new DecisionSender(node);
         table().unsettled().forEach(sender::follow);
     }

@@ -1,5 +1,6 @@
 package quire.feature.transactions.coordinator;
 
+import java.util.function.DoubleSupplier;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,6 +20,10 @@ final class IdLimits {
     private static final long JOURNAL_BYTES = 8 << 20;
 
     private static final long TENANT_BYTES = JOURNAL_BYTES / 4;
+
+/** A tenant with less than this goes on for a while after others have filled the heap's share. */
+private static final long SMALL_TENANT_BYTES = 16 << 10;
+
     private static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
 
     /** Some applications take a new id for every transaction, and would otherwise fill any quota. */
@@ -27,22 +32,35 @@ final class IdLimits {
     private final Tenants tenants;
     private final Supplier<TransactionTable> table;
     private final Supplier<Stream<TransactionTable>> ledTables;
+private final DoubleSupplier heapFullness;
 
-    /** @param ledTables those of all the journals that this node leads */
-    IdLimits(Tenants tenants, Supplier<TransactionTable> table, Supplier<Stream<TransactionTable>> ledTables) {
+    /**
+     * @param ledTables those of all the journals that this node leads
+     * @param heapFullness see {@link quire.spi.HeapRoom}
+     */
+    IdLimits(Tenants tenants, Supplier<TransactionTable> table, Supplier<Stream<TransactionTable>> ledTables, DoubleSupplier heapFullness) {
+this.heapFullness = heapFullness;
         this.tenants = tenants;
         this.table = table;
         this.ledTables = ledTables;
     }
 
     boolean hasRoomForId(String tenant) {
-        return fullness(tenant) < 1 && table.get().weight() < JOURNAL_BYTES;
+        return fullness(tenant) < 1 && table.get().weight() < JOURNAL_BYTES && hasHeapFor(tenant, 1);
     }
 
     boolean hasRoomForPartitions(TransactionRow row, int more) {
         return row.enlisted().size() + more <= MAX_PARTITIONS
                 && fullnessInBytes(Topic.tenantOf(row.transactionalId())) < 2
-                && table.get().weight() < 2 * JOURNAL_BYTES;
+                && table.get().weight() < 2 * JOURNAL_BYTES && hasHeapFor(Topic.tenantOf(row.transactionalId()), 1.5);
+    }
+
+    private boolean hasHeapFor(String tenant, double shares) {
+        return heapFullness.getAsDouble() < shares * (weightOf(tenant) < SMALL_TENANT_BYTES ? 4.0 / 3 : 1);
+    }
+
+    private long weightOf(String tenant) {
+        return ownersNamed(tenant).mapToLong(table.get()::weightOf).sum();
     }
 
     /** 1 or more if the tenant has reached a limit. */
@@ -60,7 +78,7 @@ final class IdLimits {
 
     private double fullnessInBytes(String tenant) {
         double share = tenants.limit(tenant, Quota.TRANSACTIONAL_IDS) == Quota.UNLIMITED ? JOURNAL_BYTES : TENANT_BYTES;
-        return ownersNamed(tenant).mapToLong(table.get()::weightOf).sum() / share;
+        return weightOf(tenant) / share;
     }
 
     Stream<IdOwner> ownersNamed(String tenant) {

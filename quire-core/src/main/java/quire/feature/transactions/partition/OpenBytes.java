@@ -11,7 +11,7 @@ final class OpenBytes {
     private static final int PER_TENANT = 2 << 20;
     private static final int PER_JOURNAL = 8 << 20;
 
-    /** However much its neighbours have. */
+    /** However much its neighbours have, unless a node holds twice its share. */
     private static final int ASSURED_PER_TENANT = 16 << 10;
 
     private final Map<Long, Long> byPiece = new HashMap<>();
@@ -41,10 +41,19 @@ final class OpenBytes {
         return byPiece.keySet().stream().sorted().toList();
     }
 
-    /** Whether these and some others leave room for one more. */
-    boolean leaveRoomBeside(OpenBytes others, long pieceId, String tenant) {
+    long total() {
+        return total;
+    }
+
+    /**
+     * Whether these and some others leave room for one more.
+     *
+     * @param heapFullness see {@link quire.spi.HeapRoom}
+     */
+    boolean leaveRoomBeside(OpenBytes others, long pieceId, String tenant, double heapFullness) {
         long ofPiece = byPiece.getOrDefault(pieceId, 0L) + others.byPiece.getOrDefault(pieceId, 0L);
         long ofTenant = byTenant.getOrDefault(tenant, 0L) + others.byTenant.getOrDefault(tenant, 0L);
-        return ofPiece < PER_PIECE && ofTenant < (total + others.total < PER_JOURNAL ? PER_TENANT : ASSURED_PER_TENANT);
+boolean isAmple = total + others.total < PER_JOURNAL && heapFullness < 1;
+        return heapFullness < 2 && ofPiece < PER_PIECE && ofTenant < (isAmple ? PER_TENANT : ASSURED_PER_TENANT);
     }
 }

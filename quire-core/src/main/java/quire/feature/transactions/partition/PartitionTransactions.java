@@ -74,6 +74,10 @@ public final class PartitionTransactions implements JournalStateMachine {
         return published.get(pieceId) instanceof PieceTransactions row ? row : PieceTransactions.NONE;
     }
 
+    public long openWeight() {
+return openBytes.total();
+}
+
     OpenBytes openBytes() {
         return openBytes;
     }

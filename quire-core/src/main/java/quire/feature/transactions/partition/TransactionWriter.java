@@ -1,5 +1,6 @@
 package quire.feature.transactions.partition;
 
+import quire.spi.HeapRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -103,7 +104,7 @@ final class TransactionWriter {
     }
 
     boolean hasRoomIn(long pieceId, String tenant) {
-        return committed.openBytes().leaveRoomBeside(uncommittedBytes, pieceId, tenant);
+        return committed.openBytes().leaveRoomBeside(uncommittedBytes, pieceId, tenant, node.service(HeapRoom.class).fullness(HeapRoom.Use.OPEN_TRANSACTIONS, journal.id()));
     }
 
     /** The producer must have none open in the piece. */

@@ -29,8 +29,24 @@ class IdLimitsTest {
 
     private final LoneCoordinator coordinator = new LoneCoordinator();
     private final ClusterState cluster = new ClusterState();
+    private double heapFullness;
     private final IdLimits limits =
-            new IdLimits(cluster.catalog().tenants(), () -> coordinator.table, () -> Stream.of(coordinator.table));
+            new IdLimits(cluster.catalog().tenants(), () -> coordinator.table, () -> Stream.of(coordinator.table), () -> heapFullness);
+
+    @Test
+    void fullHeapsRefuseLargeTenantsFirstAndNewIdsBeforeTransactions() {
+        IntStream.range(0, 200).forEach(number -> coordinator.start("acme." + number));
+        TransactionRow row = coordinator.row("acme.0");
+
+        heapFullness = 1;
+        assertThat(limits.hasRoomForId("acme")).isFalse();
+        assertThat(limits.hasRoomForId("globex")).isTrue();
+        heapFullness = 1.4;
+        assertThat(limits.hasRoomForId("globex")).isFalse();
+        assertThat(limits.hasRoomForPartitions(row, 1)).isTrue();
+        heapFullness = 1.5;
+        assertThat(limits.hasRoomForPartitions(row, 1)).isFalse();
+    }
 
     @Test
     void anIdExpiresAfterSevenIdleDaysUnlessAPartitionHasYetToHearOfItsDecision() {

@@ -11,6 +11,7 @@ import quire.feature.transactions.protocol.ProducerSession;
 class OpenBytesTest {
     private final OpenBytes committed = new OpenBytes();
     private final OpenBytes uncommitted = new OpenBytes();
+private double heapFullness;
 
     /** It takes 1 KiB. */
     private static List<OpenTransaction> oneOf(String tenant) {
@@ -19,7 +20,7 @@ class OpenBytesTest {
 
     private int fill(String tenant, IntToLongFunction pieceOf) {
         int count = 0;
-        for (; committed.leaveRoomBeside(uncommitted, pieceOf.applyAsLong(count), tenant); count++) {
+        for (; committed.leaveRoomBeside(uncommitted, pieceOf.applyAsLong(count), tenant, heapFullness); count++) {
             (count % 2 == 0 ? committed : uncommitted).add(pieceOf.applyAsLong(count), oneOf(tenant), 1);
         }
         return count;
@@ -32,6 +33,14 @@ class OpenBytesTest {
         committed.add(1, oneOf("a"), -1);
 
         assertThat(fill("a", _ -> 1)).isOne();
+    }
+
+    @Test
+    void fullHeapsLeaveEachTenantALittleRoomAndThenNone() {
+        heapFullness = 1;
+        assertThat(fill("a", count -> count)).isEqualTo(16);
+        heapFullness = 2;
+        assertThat(fill("b", count -> count)).isZero();
     }
 
     @Test

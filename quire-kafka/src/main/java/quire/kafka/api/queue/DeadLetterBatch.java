@@ -23,6 +23,9 @@ import quire.model.entry.BatchBytes;
 final class DeadLetterBatch {
     private static final int USUAL_BYTES = 512 << 10;
 
+/** Each batch of letters inflates its source from the start, so that must take few of them. */
+private static final int MAX_INFLATED_BYTES = 8 << 20;
+
     /** Room for the headers that a letter gains, with the longest names. */
     private static final int POSTMARK_BYTES = 4 << 10;
 
@@ -63,7 +66,7 @@ final class DeadLetterBatch {
                         && cause.from() <= offset
                         && !(postmark.readsCommitted() && aborts.cover(batch))) {
                     if (BatchRewriter.codecOf(batch) != codec
-                            || (letters.count() > 0 && letters.sizeBytes() + message.sizeBytes() > USUAL_BYTES)) {
+                            || !hasRoom(letters, message.sizeBytes())) {
                         return false;
                     }
                     letters.add(message, headersFor(offset, cause.value(), aborts.cover(batch)));
@@ -78,6 +81,10 @@ final class DeadLetterBatch {
                             .toList(),
                     endOffset);
         }
+    }
+
+    private static boolean hasRoom(MessageCopies letters, long bytes) {
+        return letters.count() == 0 || (letters.compressedBytes() + bytes <= USUAL_BYTES && letters.sizeBytes() + bytes <= MAX_INFLATED_BYTES);
     }
 
     private List<Map.Entry<String, String>> headersFor(long offset, Range cause, boolean isAborted) {

@@ -1,5 +1,7 @@
 package quire.kafka.api.queue;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,6 +77,20 @@ class ExtremeBatchesTest {
                 .isZero();
         assertThat(headersOfOnlyMessage(inLittleMemory(() -> letterOfFirst(batch))))
                 .isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 69", "false, 4"})
+    void batchOfLettersIsBoundedBothCompressedAndInflated(boolean compresses, int letters) {
+        SimpleRecord[] messages = IntStream.range(0, compresses ? 100 : 8)
+                .mapToObj(i -> new SimpleRecord(compresses ? new byte[120_000] : noise(120_000 + i)))
+                .toArray(SimpleRecord[]::new);
+        var postmark = new QueueHost.Postmark(JOBS, 0, "acme.workers", false, false, FAILED);
+
+        QueueHost.Letters first = new DeadLetterBatch(postmark, List.of(new Range(0, 100, Fate.REJECTED, 1, 0)), Aborts.NONE, 1)
+                .build(new MessageWalk(List.of(batchOf(CompressionType.GZIP, messages))));
+
+        assertThat(first.endOffset()).isEqualTo(letters);
     }
 
     @Test
