@@ -25,6 +25,7 @@ public final class ScriptedQueues implements QueueDesk {
     public final List<Acknowledgement> acknowledgements = new CopyOnWriteArrayList<>();
     public final AtomicInteger departures = new AtomicInteger();
     public volatile QueueResult resultOfOrders = QueueResult.OK;
+public volatile boolean dropsTimeOut;
 
     /** Orders are answered once this completes. */
     public volatile CompletableFuture<Void> leaders = completedFuture(null);
@@ -60,6 +61,6 @@ public final class ScriptedQueues implements QueueDesk {
         tickets.add(ticket);
         return leaders.thenApply(_ -> given.stream()
                 .collect(Collectors.toMap(
-                        QueueOrder::partitionId, order -> QueueStatus.bare(order.partitionId(), resultOfOrders))));
+                        QueueOrder::partitionId, order -> QueueStatus.bare(order.partitionId(), dropsTimeOut && order.verb() == QueueOrder.Verb.DROP ? QueueResult.UNAVAILABLE : resultOfOrders))));
     }
 }

@@ -214,7 +214,7 @@ class ShareRequestsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void addedPartitionIsReadFromItsBeginningOnlyIfTheGroupHadWorkersBefore(boolean hadWorkers) {
+    void addedPartitionIsReadFromItsBeginningOnlyIfTheGroupIsOlder(boolean hadWorkers) {
         SecureServer.commit(client, "acme.first", jobs);
         if (hadWorkers) {
             ask(ShareRequests.join(GROUP, "acme.jobs"));
@@ -232,6 +232,32 @@ class ShareRequestsTest {
         assertThat(queues.orders)
                 .endsWith(new QueueOrder(
                         grown.partitionId(1), QueueOrder.Verb.START, hadWorkers ? 0 : QueueOrder.LATEST));
+    }
+
+    @Test
+    void partitionThatIsAddedBetweenAResetAndTheFirstWorkerIsReadFromItsBeginning() {
+        SecureServer.commit(client, "acme.first", jobs);
+        ask(ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.jobs", id));
+        Topic grown = jobs.withJournals(new int[2]).numberedFrom(1, 1000);
+        node.broker.change(new Change.PutTopic(grown));
+
+        TestServer.await("the added partition is started", () -> ask(ShareRequests.join(GROUP, "acme.jobs")).isEmpty() && queues.orders.size() > 1);
+
+        assertThat(queues.orders).endsWith(new QueueOrder(grown.partitionId(1), QueueOrder.Verb.START, 0));
+    }
+
+    @Test
+    void deletionThatMayHaveDroppedQueuesIsRepeatedBeforeAnyWorkerJoins() {
+        SecureServer.commit(client, "acme.first", jobs);
+        ask(ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.jobs", id));
+        queues.dropsTimeOut = true;
+        assertThat(ask(DELETION)).containsExactly(Errors.COORDINATOR_NOT_AVAILABLE);
+        queues.dropsTimeOut = false;
+
+        assertThat(ask(ShareRequests.join(GROUP, "acme.jobs"))).containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        assertThat(ask(DELETION)).isEmpty();
+        assertThat(ask(ShareRequests.join(GROUP, "acme.jobs"))).isEmpty();
     }
 
     private static ApiMessage setting(String name, String value) {

@@ -122,7 +122,7 @@ final class CleaningPass {
         return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
                         cleanable -> rules.callsForPass(before, cleanable.bytes(), jobs, queuesLimit())
-                                ? clean(cleanable)
+                                ? cleanIfQueuesAreKnown(cleanable)
                                 : WatchedFuture.completedFuture(false),
                         node.engine());
     }
@@ -134,6 +134,10 @@ final class CleaningPass {
             // The store has reported it for repair.
             throw new Abandoned(damaged.toString());
         }
+    }
+
+    private CompletableFuture<Boolean> cleanIfQueuesAreKnown(PieceSnapshot.Cleanable cleanable) {
+        return jobs.areAllKnown(node, topic).thenCompose(areKnown -> areKnown ? clean(cleanable) : WatchedFuture.completedFuture(false));
     }
 
     private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {

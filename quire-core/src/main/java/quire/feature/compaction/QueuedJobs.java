@@ -1,5 +1,13 @@
 package quire.feature.compaction;
 
+import quire.feature.queues.QueueAttendance;
+import quire.spi.NodeContext;
+import quire.model.metadata.Topic;
+import quire.model.PieceIds;
+import quire.model.WatchedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -81,13 +89,22 @@ final class QueuedJobs {
         this.pieceId = pieceId;
         for (QueueState state : journal.replica().state().machine(Queues.TYPE).of(pieceId)) {
             QueueRow row = state.row();
-            boolean isAbandoned = state.isUnattended() && row.sparedUntilMillis() <= journal.nowMillis();
+            boolean isAbandoned = state.isAbandonedAt(journal.nowMillis());
             (isAbandoned ? abandoned : spared)
                     .add(new Queue(
                             row,
                             !QueueSettings.of(catalog.groups().of(row.group()).values())
                                     .readsCommitted()));
         }
+    }
+
+    /** Whether every group that will read the partition from its beginning has its queue here. Completes on the engine. */
+    CompletableFuture<Boolean> areAllKnown(NodeContext node, Topic topic) {
+        if (topic.indexOf(PieceIds.partitionOf(pieceId)) < topic.firstPartitionCount() || !node.cluster().versions().allows(2)) {
+            return WatchedFuture.completedFuture(true);
+        }
+        Set<String> here = all().map(queue -> queue.row.group()).collect(Collectors.toSet());
+        return QueueAttendance.groupsOfFirstPartition(node, topic).thenApply(groups -> groups.filter(here::containsAll).isPresent());
     }
 
     boolean spares(long offset) {

@@ -91,6 +91,8 @@ final class JournalQueues implements JournalPart {
                     .thenAccept(statuses -> node.context
                             .network()
                             .send(from.node(), new QueueMessage.QueuesOrdered(request.id(), statuses)));
+        } else if (message instanceof QueueMessage.ListGroups question && led != null) {
+            QueueAttendance.answer(led, from, question);
         }
     }
 

@@ -44,7 +44,7 @@ final class LedQueues {
     LedQueues(QueueNode node, JournalContext journal, ControlLog log) {
         this.node = node;
         this.journal = journal;
-        this.budget = new QueueBudget(journal, this::committed, node::weight);
+        this.budget = new QueueBudget(journal, this::committed, node);
         this.log = log;
         this.row = journal.row();
     }

@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import quire.model.codec.ByteReader;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
@@ -47,6 +48,13 @@ public sealed interface QueueMessage extends Message {
     @Since(2)
     record ReleaseWorker(String worker) implements QueueMessage {}
 
+    /** See {@link QueueAttendance#groupsOfFirstPartition}. */
+    @Since(2)
+    record ListGroups(int journal, long id, long partitionId) implements QueueMessage, JournalMessage {}
+
+    @Since(2)
+    record GroupsListed(long id, List<String> groups) implements QueueMessage, PeerReply {}
+
     MessageFamily<QueueMessage> FAMILY = new MessageFamily<>(QueueMessage.class, 208, 223)
             .add(
                     208,
@@ -86,5 +94,7 @@ public sealed interface QueueMessage extends Message {
                     WorkerHeld.class,
                     (m, out) -> out.int64(m.id()).bool(m.isIdle()),
                     in -> new WorkerHeld(in.int64(), in.bool()))
-            .add(214, ReleaseWorker.class, (m, out) -> out.string(m.worker()), in -> new ReleaseWorker(in.string()));
+            .add(214, ReleaseWorker.class, (m, out) -> out.string(m.worker()), in -> new ReleaseWorker(in.string()))
+.add(215, ListGroups.class, (m, out) -> out.int32(m.journal()).int64(m.id()).int64(m.partitionId()), in -> new ListGroups(in.int32(), in.int64(), in.int64()))
+.add(216, GroupsListed.class, (m, out) -> out.int64(m.id()).list(m.groups(), (group, each) -> each.string(group)), in -> new GroupsListed(in.int64(), in.list(ByteReader::string)));
 }

@@ -59,9 +59,6 @@ public final class ShareGroupTurn {
     private static final String TOO_MANY = "A partition can have " + QueueBudget.MAX_GROUPS_PER_PARTITION
             + " share groups, and a tenant's queues have limited room. Delete groups that are no longer used.";
 
-    /** The library's, for a group to which nothing has been assigned yet. */
-    private static final int FIRST_EPOCH = 1;
-
     /** With the shard's epoch, it makes tickets rise across coordinators. */
     private static final AtomicLong TICKETS = new AtomicLong();
 
@@ -89,9 +86,10 @@ public final class ShareGroupTurn {
             shard.queueChanges.requireNoAdministration(groupId);
         }
         Map<Uuid, Set<Integer>> started = new HashMap<>();
-        boolean hasHadWorkers =
-                shard.group(groupId) instanceof ShareGroup group && group.assignmentEpoch() > FIRST_EPOCH;
         return write(state -> {
+if (request.memberEpoch() == 0 && shard.group(groupId) instanceof ShareGroup group && group.isEmpty() && state.initializedShareGroupPartitions(groupId).isEmpty()) {
+shard.queueChanges.requireNoInheritedDeletion();
+}
                     var result = state.shareGroupHeartbeat(EmbeddedGroupCoordinator.caller(context), request);
                     if (result.response().getValue().isPresent()
                             || (request.memberEpoch() >= 0
@@ -117,7 +115,7 @@ public final class ShareGroupTurn {
                 .thenCompose(result -> result.getValue()
                         .map(wanted -> endingStart(start(
                                         wanted.groupTopicPartitionData().topicsData(),
-                                        hasHadWorkers ? topicsReadAmong(started) : Set.of()))
+new QueueStarts(catalog, groupId, started)))
                                 .thenApply(_ -> result.getKey()))
                         .orElseGet(() -> completedFuture(result.getKey())));
     }
@@ -126,21 +124,12 @@ public final class ShareGroupTurn {
         return start.whenComplete((_, _) -> shard.queueChanges.endStart(groupId));
     }
 
-    /** Workers start all of a topic's partitions. A reset may have named only some. */
-    private Set<Uuid> topicsReadAmong(Map<Uuid, Set<Integer>> started) {
-        return started.entrySet().stream()
-                .filter(each -> TopicIds.find(catalog, null, each.getKey()) instanceof Topic topic
-                        && IntStream.range(0, topic.firstPartitionCount()).allMatch(each.getValue()::contains))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
-    }
-
     /** It syncs first, since the group's settings were often made just before, through another node. The next heartbeat repeats what fails. */
-    private CompletableFuture<Void> start(List<TopicData<PartitionStateData>> topics, Set<Uuid> knownTopics) {
+    private CompletableFuture<Void> start(List<TopicData<PartitionStateData>> topics, QueueStarts starts) {
         return broker.sync()
                 .thenComposeAsync(
                         isCurrent -> isCurrent
-                                ? order(topics, (topic, id, _) -> startOf(id, knownTopics.contains(topic)))
+                                ? order(topics, (topic, partition) -> starts.startOf(topic, partition.partition()))
                                 : completedFuture(Map.<Long, QueueStatus>of()),
                         library.scheduler().laneOf(Topic.tenantOf(groupId)))
                 .thenCompose(statuses -> recordStarts(topics, statuses).thenRun(() -> {
@@ -148,18 +137,6 @@ public final class ShareGroupTurn {
                         throw Errors.GROUP_MAX_SIZE_REACHED.exception(TOO_MANY);
                     }
                 }));
-    }
-
-    /** A partition that is added to a topic which the group reads has no message from before the group. */
-    private QueueOrder startOf(long partitionId, boolean isTopicKnown) {
-        String setting = catalog.groups()
-                .of(groupId)
-                .values()
-                .getOrDefault(GroupConfig.SHARE_AUTO_OFFSET_RESET_CONFIG, QueueStart.DEFAULT);
-        return (isTopicKnown
-                        ? QueueStart.EARLIEST
-                        : QueueStart.parse(setting, System.currentTimeMillis()).orElseThrow())
-                .orderFor(partitionId);
     }
 
     /**
@@ -192,12 +169,14 @@ public final class ShareGroupTurn {
     }
 
     private CompletableFuture<AlterShareGroupOffsetsResponseData> reset(AlterShareGroupOffsetsRequestData request) {
-        return write(state -> state.alterShareGroupOffsets(groupId, request)).thenCompose(result -> {
-            List<TopicData<PartitionStateData>> topics =
-                    result.getValue().groupTopicPartitionData().topicsData();
-            return order(
-                            topics,
-                            (_, id, partition) -> new QueueOrder(id, QueueOrder.Verb.RESET, partition.startOffset()))
+        Map<Uuid, Set<Integer>> started = new HashMap<>();
+        return write(state -> {
+            started.putAll(state.initializedShareGroupPartitions(groupId));
+            return state.alterShareGroupOffsets(groupId, request);
+        }).thenCompose(result -> {
+var starts = new QueueStarts(catalog, groupId, started);
+            List<TopicData<PartitionStateData>> topics = result.getValue().groupTopicPartitionData().topicsData().stream().map(starts::withAddedPartitions).toList();
+            return order(topics, starts::resetOf)
                     .thenCompose(statuses -> recordStarts(topics, statuses).thenApply(_ -> {
                         for (var topic : result.getKey().responses()) {
                             topic.partitions().stream()
@@ -280,7 +259,9 @@ public final class ShareGroupTurn {
                 .flatMap(each -> Stream.ofNullable(TopicIds.find(catalog, null, each.topicId())))
                 .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(topic::partitionId))
                 .toList();
-        return orderAll(ids, QueueOrder.Verb.DESCRIBE).thenCompose(_ -> orderAll(ids, QueueOrder.Verb.DROP));
+        return orderAll(ids, QueueOrder.Verb.DESCRIBE).thenCompose(_ -> {
+shard.queueChanges.beginDrop(groupId);
+return orderAll(ids, QueueOrder.Verb.DROP);});
     }
 
     private CompletableFuture<Void> orderAll(List<Long> partitionIds, QueueOrder.Verb verb) {
@@ -303,7 +284,7 @@ public final class ShareGroupTurn {
     }
 
     private interface Wording<P> {
-        QueueOrder orderFor(Uuid topicId, long partitionId, P partition);
+        QueueOrder orderFor(Topic topic, P partition);
     }
 
     private <P extends PartitionIdData> CompletableFuture<Map<Long, QueueStatus>> order(
@@ -313,7 +294,7 @@ public final class ShareGroupTurn {
             if (TopicIds.find(catalog, null, each.topicId()) instanceof Topic topic) {
                 each.partitions()
                         .forEach(partition -> orders.add(
-                                wording.orderFor(each.topicId(), topic.partitionId(partition.partition()), partition)));
+                                wording.orderFor(topic, partition)));
             }
         }
         return broker.service(QueueDesk.class).order(groupId, ticket, orders);

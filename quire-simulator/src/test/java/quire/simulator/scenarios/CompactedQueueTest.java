@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.simulator.SimulatedPartition;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -90,6 +91,21 @@ class CompactedQueueTest {
 
             assertThat(readAfter(ofSeconds(10))).containsExactly("b=1");
             assertThat(order(QueueOrder.Verb.DESCRIBE).totals().expired()).isEqualTo(expired);
+        }
+
+        @Test
+        void partitionThatIsAddedWhileAQueueHasNoWorkerIsSparedAsLongAsTheOthers() {
+            order(QueueOrder.Verb.START);
+            compactPromptly();
+            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), 2));
+            SimulatedPartition added = cluster.partitions().stream().filter(each -> each.id() == orders.topic().partitionId(1)).findAny().orElseThrow();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+            assertThat(added.readRecords()).hasSize(2);
+
+            cluster.runFor(ofMinutes(11));
+            assertThat(added.readRecords()).hasSize(1);
         }
 
         private void configureGroup(String name, String value) {

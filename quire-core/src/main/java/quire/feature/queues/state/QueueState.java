@@ -176,6 +176,11 @@ public final class QueueState {
         return sparedUntilMillis != 0;
     }
 
+    /** Whether compaction no longer spares its messages. */
+public boolean isAbandonedAt(long nowMillis) {
+return isUnattended() && sparedUntilMillis <= nowMillis;
+}
+
     void spareUntil(long millis) {
         sparedUntilMillis = millis;
     }
