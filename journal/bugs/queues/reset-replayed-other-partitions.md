@@ -6,6 +6,6 @@ An independent test gave a new `latest` group an offset in one partition. Its wo
 **Cause.** Any partition of a topic that the group knew counted as added later.
 
 **Fix.** That now holds only if the group has had workers, and has started all the partitions with which the topic was created. The first condition came from a test of the fix, on a topic that had grown before the reset.
-A group that has worked only on other topics still replays the rest in that case, which is the lesser harm.
+It [lost jobs](partition-added-after-a-reset-lost-jobs.md), and has been replaced.
 
 **Tests.** `ShareRequestsTest.partitionsThatAResetOfANewGroupLeftOut…`.

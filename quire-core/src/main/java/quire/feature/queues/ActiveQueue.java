@@ -32,6 +32,8 @@ final class ActiveQueue {
     final String tenant;
     final QueueState committed;
     final Deliveries deliveries;
+final Verdicts verdicts;
+final UpdateWriter writer = new UpdateWriter(this);
 
     /** Belongs to {@link LedQueues#wakeBy}. */
     long deadlineMillis = Deliveries.NEVER;
@@ -47,11 +49,6 @@ final class ActiveQueue {
     /** Those that found nothing here, longest first. Their claims may have ended since. */
     private final SequencedSet<QueueWorker> line = new LinkedHashSet<>(2);
 
-    /** Each worker's last acknowledgements that were taken, but answered with an error. */
-    private final Map<QueueWorker, List<Acknowledgement>> unconfirmed = new HashMap<>(0);
-
-    private final long firstOwnOffset;
-    private final UpdateWriter writer = new UpdateWriter(this);
     private @Nullable DeadLetters deadLetters;
     private @Nullable DelayReader delayReader;
     private @Nullable BucketProbe bucket;
@@ -68,7 +65,7 @@ final class ActiveQueue {
         this.committed = committed;
         this.settingsVersion = led.node.catalog().groups().version();
         this.deliveries = new Deliveries(committed.row(), led.settingsOf(group), led.nowMillis());
-        this.firstOwnOffset = deliveries.nextOffset();
+        this.verdicts = new Verdicts(this, deliveries.nextOffset());
     }
 
     void attach(QueueWorker worker) {
@@ -77,6 +74,10 @@ final class ActiveQueue {
         showAttendance();
         stir();
     }
+
+boolean has(QueueWorker worker) {
+return workers.contains(worker);
+}
 
     boolean hasWorkers() {
         return !workers.isEmpty();
@@ -91,7 +92,7 @@ final class ActiveQueue {
 
     void detach(QueueWorker worker) {
         workers.remove(worker);
-        unconfirmed.remove(worker);
+        verdicts.forget(worker);
         line.remove(worker);
         worker.queues.remove(route.partitionId());
         deliveries.releaseAllOf(worker, led.nowMillis());
@@ -225,59 +226,6 @@ final class ActiveQueue {
 
     boolean isShortOfRoom() {
         return led.budget.spareBytes(tenant) < (long) Deliveries.MAX_UNFINISHED * Range.BYTES;
-    }
-
-    void acknowledge(
-            QueueWorker worker, List<Acknowledgement> acknowledgements, CompletableFuture<QueueResult> result) {
-        refresh();
-        if (!deliveries.settings().allowsRenewal()
-                && acknowledgements.stream().anyMatch(each -> each.type() == Acknowledgement.Type.RENEW)) {
-            result.complete(QueueResult.NO_RENEWALS);
-        } else if (tryAcknowledge(worker, acknowledgements) || tryRepeat(worker, acknowledgements)) {
-            var _ = result.thenAccept(outcome -> {
-                if (outcome != QueueResult.OK && workers.contains(worker)) {
-                    unconfirmed.put(worker, acknowledgements);
-                }
-            });
-            // Even a renewal waits for a commit, which shows that no successor has given the message to another worker.
-            writer.awaitCommit(result);
-            stir();
-        } else {
-            result.complete(refusalOf(acknowledgements, committed, firstOwnOffset));
-        }
-    }
-
-    private boolean tryAcknowledge(QueueWorker worker, List<Acknowledgement> acknowledgements) {
-        boolean isValid = deliveries.acknowledge(worker, acknowledgements, led.nowMillis());
-        if (isValid) {
-            acknowledgements.forEach(led.node.counters::count);
-        }
-        return isValid;
-    }
-
-    /** A client repeats what it was told may have failed. That has ended its locks, and is still on its way into the journal. */
-    private boolean tryRepeat(QueueWorker worker, List<Acknowledgement> acknowledgements) {
-        Set<Acknowledgement> taken = Set.copyOf(unconfirmed.getOrDefault(worker, List.of()));
-        return tryAcknowledge(
-                worker,
-                acknowledgements.stream().filter(each -> !taken.contains(each)).toList());
-    }
-
-    /**
-     * For a worker without the locks. If an earlier leader may have finished the messages on this very worker's word, it isn't told that
-     * nothing has changed.
-     *
-     * @param knownFrom this leader has seen every delivery from this offset on
-     */
-    static QueueResult refusalOf(List<Acknowledgement> acknowledgements, QueueState committed, long knownFrom) {
-        List<Acknowledgement> verdicts =
-                acknowledgements.stream().filter(Acknowledgement::isFinal).toList();
-        return !verdicts.isEmpty()
-                        && verdicts.stream()
-                                .allMatch(each ->
-                                        each.to() <= knownFrom && committed.isPastDelivery(each.from(), each.to()))
-                ? QueueResult.NOT_LEADER
-                : QueueResult.NOT_LOCKED;
     }
 
     void onMessages() {

@@ -174,7 +174,7 @@ public final class QueueService implements QueueDesk {
         CompletableFuture<QueueResult> result = new WatchedFuture<>();
         context.engine().execute(() -> {
             if (worker.queues.get(partitionId) instanceof ActiveQueue queue) {
-                queue.acknowledge(worker, acknowledgements, result);
+                queue.verdicts.take(worker, acknowledgements, result);
             } else {
                 result.complete(refusalOfStranger(worker, partitionId, acknowledgements));
             }
@@ -190,7 +190,7 @@ public final class QueueService implements QueueDesk {
             return QueueResult.NOT_LEADER;
         }
         return led.committed().find(route.pieceId(), worker.group) instanceof QueueState committed
-                ? ActiveQueue.refusalOf(acknowledgements, committed, Long.MAX_VALUE)
+                ? Verdicts.refusalOf(acknowledgements, committed, Long.MAX_VALUE)
                 : QueueResult.NOT_LOCKED;
     }
 

@@ -50,6 +50,13 @@ public final class ByteWriter {
         return this;
     }
 
+    /** The same for what remains in a buffer, which stays as it is. */
+    public ByteWriter buffer(ByteBuffer value) {
+        int32(value.remaining());
+        room(value.remaining()).put(value.duplicate());
+        return this;
+    }
+
     /** Like {@link #bytes}, for all that remains of the numbers. */
     public ByteWriter words(LongBuffer words) {
         int length = Long.BYTES * words.remaining();

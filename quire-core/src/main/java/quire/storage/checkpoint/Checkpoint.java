@@ -121,7 +121,7 @@ public record Checkpoint(
 
         /** The part that later checkpoints build on. */
         void writeStates(ByteWriter out) {
-            out.int32(key).bool(startsWhole).list(states, (state, o) -> o.bytes(state.array()));
+            out.int32(key).bool(startsWhole).list(states, (state, o) -> o.buffer(state));
         }
 
         /** @param states by key */

@@ -29,6 +29,8 @@ import quire.storage.replica.Transfer;
 
 /** Gathers what a checkpoint says, and writes it. The {@link Checkpointer} says when, and on which thread. */
 public final class CheckpointWriter {
+private static final int MAX_HEAP_BYTES_AHEAD = 2 << 20;
+
     /**
      * What step 1 notes.
      *
@@ -187,12 +189,17 @@ public final class CheckpointWriter {
                     return false;
                 }
                 var encoded =
-                        new Encoded(state, state.position(), takeChanges(contents), ByteBuffer.wrap(state.encode()));
+                        new Encoded(state, state.position(), takeChanges(contents), hold(state.encode()));
                 encodedAhead.put(contents.key(), encoded);
                 bytes += encoded.whole.capacity();
             }
         }
         return true;
+    }
+
+    /** All the states together take half as much again as their partitions, which a full heap has no room for. */
+    private ByteBuffer hold(byte[] whole) {
+        return wholeBytesAhead() < MAX_HEAP_BYTES_AHEAD ? ByteBuffer.wrap(whole) : ByteBuffer.allocateDirect(whole.length).put(0, whole);
     }
 
     private boolean goesOnFromLast(ReplicaContents contents) {

@@ -141,20 +141,7 @@ public final class Deliveries {
 
     /** Names the messages that keep failing, or is empty. */
     public String failures() {
-        long count = failing.count();
-        long first = failing.firstOffset();
-        for (OffsetMap.Run<Lock> run : locked.runs()) {
-            if (run.value().deliveries() > QueueSettings.USUAL_DELIVERIES) {
-                count += run.count();
-                first = Math.min(first, run.from());
-            }
-        }
-        if (count == 0) {
-            return "";
-        }
-        return count == 1
-                ? "the message at offset %d keeps failing".formatted(first)
-                : "%d messages keep failing, the first at offset %d".formatted(count, first);
+        return failing.describe(locked);
     }
 
     /** No lock runs out, and no wait ends, before this time. */

@@ -37,6 +37,24 @@ final class FailingMessages {
         return Math.min(backlog.firstReadyOffset(), front.firstOffsetOr(Long.MAX_VALUE));
     }
 
+    /** Together with those that workers have. */
+    String describe(Locks locked) {
+        long count = count();
+        long first = firstOffset();
+        for (OffsetMap.Run<Locks.Lock> run : locked.runs()) {
+            if (run.value().deliveries() > QueueSettings.USUAL_DELIVERIES) {
+                count += run.count();
+                first = Math.min(first, run.from());
+            }
+        }
+        if (count == 0) {
+            return "";
+        }
+        return count == 1
+                ? "the message at offset %d keeps failing".formatted(first)
+                : "%d messages keep failing, the first at offset %d".formatted(count, first);
+    }
+
     private boolean isLineDue() {
         return line.dueMillis() <= nowMillis;
     }

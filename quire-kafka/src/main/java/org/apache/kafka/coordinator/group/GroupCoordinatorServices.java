@@ -1,5 +1,7 @@
 package org.apache.kafka.coordinator.group;
 
+import java.lang.ref.Reference;
+import java.util.List;
 import java.lang.reflect.Field;
 import java.util.Optional;
 import org.apache.kafka.common.utils.Time;
@@ -43,11 +45,20 @@ public final class GroupCoordinatorServices {
         }
     }
 
-    private static Object fieldOf(GroupCoordinatorShard shard, String name) {
+    /** The library keeps a reference for each table that a group has ever had, until its shard has made ten thousand more. */
+    public static void forgetDeadTables(GroupMetadataManager groups) {
+        tablesOf(groups).removeIf(table -> ((Reference<?>) table).refersTo(null));
+    }
+
+    private static List<?> tablesOf(GroupMetadataManager groups) {
+        return (List<?>) fieldOf(fieldOf(groups, "snapshotRegistry"), "revertables");
+    }
+
+    private static Object fieldOf(Object owner, String name) {
         try {
-            Field field = GroupCoordinatorShard.class.getDeclaredField(name);
+            Field field = owner.getClass().getDeclaredField(name);
             field.setAccessible(true);
-            return field.get(shard);
+            return field.get(owner);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("Kafka's group coordinator has changed", e);
         }
