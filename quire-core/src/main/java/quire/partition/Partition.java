@@ -22,22 +22,31 @@ public final class Partition implements PieceView {
 
     private static final int UNKNOWN_EPOCH = -1;
 
+    /**
+     * What only a bucket or a size limit gives it. Other partitions share one.
+     *
+     * @param limitApplied the lowest size limit that has been applied since it last grew
+     */
+    private record Rare(long evictedOffset, long bytesBeforeEvicted, int lastEvictedEpoch, long limitApplied) {
+        static final Rare NONE = new Rare(0, 0, UNKNOWN_EPOCH, Long.MAX_VALUE);
+
+        Rare withLimit(long limit) {
+            return limit == limitApplied ? this : new Rare(evictedOffset, bytesBeforeEvicted, lastEvictedEpoch, limit);
+        }
+    }
+
     private final long id;
     private volatile long bornMillis;
     private volatile long startOffset;
     private volatile long nextOffset;
-    private volatile long evictedOffset;
     private volatile int startEpoch;
     private volatile int lastEpoch;
-    private volatile int lastEvictedEpoch = UNKNOWN_EPOCH;
+    private volatile Rare rare = Rare.NONE;
     private volatile Piece piece = Piece.FIRST;
     private long maxTimestamp = Long.MIN_VALUE;
     private long bytesBeforeStart;
-    private long bytesBeforeEvicted;
     private long bytesEver;
     private long oldestMillis;
-    /** The lowest size limit that has been applied since it last grew. */
-    private long limitApplied = Long.MAX_VALUE;
 
     /** Its place in the {@link DueQueue}, or -1. */
     int queueIndex = -1;
@@ -119,8 +128,14 @@ public final class Partition implements PieceView {
 
     void listCopies(List<SealedPiece> copies, List<SealedPiece> remainders) {
         piece = piece.withCopies(copies, firstRetainedOffset(), remainders);
-        limitApplied = Long.MAX_VALUE;
-    }
+forgetLimit();
+}
+
+private void forgetLimit() {
+if (rare.limitApplied != Long.MAX_VALUE) {
+rare = rare.withLimit(Long.MAX_VALUE);
+}
+}
 
     /** Where the whole partition starts, which may be in an earlier piece, or in a gap. Any thread may read it. */
     @Override
@@ -178,7 +193,7 @@ public final class Partition implements PieceView {
     /** Any thread may read it. */
     @Override
     public long localStart() {
-        return Math.max(startOffset, evictedOffset);
+        return Math.max(startOffset, rare.evictedOffset);
     }
 
     /** Any thread may read it. It outlives the partition's data. */
@@ -216,7 +231,7 @@ public final class Partition implements PieceView {
     /** Other threads may read it, for reports, but may see an old value. */
     @Override
     public long localBytes() {
-        return bytesEver - Math.max(bytesBeforeStart, bytesBeforeEvicted);
+        return bytesEver - Math.max(bytesBeforeStart, rare.bytesBeforeEvicted);
     }
 
     /** Other threads may read it, but may see an old value. */
@@ -227,7 +242,7 @@ public final class Partition implements PieceView {
 
     /** Whether some of its retained batches are only in the bucket. Any thread may ask. */
     public boolean hasEvicted() {
-        return evictedOffset > startOffset;
+        return rare.evictedOffset > startOffset;
     }
 
     /** The eviction that leads to its local start. */
@@ -237,31 +252,27 @@ public final class Partition implements PieceView {
 
     void evict(long localStart, long bytesBefore) {
         if (localStart > localStart() && localStart <= nextOffset) {
-            bytesBeforeEvicted = bytesBefore;
-            lastEvictedEpoch = UNKNOWN_EPOCH;
-            evictedOffset = localStart;
-            lastEvictedEpoch = localStart == nextOffset || startEpoch == lastEpoch ? lastEpoch : UNKNOWN_EPOCH;
+            int epoch = localStart == nextOffset || startEpoch == lastEpoch ? lastEpoch : UNKNOWN_EPOCH;
+            rare = new Rare(localStart, bytesBefore, epoch, rare.limitApplied);
         }
     }
 
     /** The leader epoch of the message before that offset, if evictions end there and this is known without the bucket. Any thread may ask. */
     public OptionalInt evictedEpochBefore(long offset) {
-        long evicted = evictedOffset;
-        int epoch = lastEvictedEpoch;
-        return evicted == offset && evictedOffset == offset && epoch != UNKNOWN_EPOCH
-                ? OptionalInt.of(epoch)
+        Rare now = rare;
+return now.evictedOffset == offset && now.lastEvictedEpoch != UNKNOWN_EPOCH ? OptionalInt.of(now.lastEvictedEpoch)
                 : OptionalInt.empty();
     }
 
     /** False from when such a size limit was applied until it grows. Its oldest batch may keep it over the limit. */
     public boolean isWorthTrimmingTo(long limit) {
-        return limit < limitApplied;
+        return limit < rare.limitApplied;
     }
 
     /** A size limit was applied, to it or its earlier pieces, when it had held so many bytes itself. Older trims give 0 for it. */
     void onSizeJudged(long bytes, long limit) {
         if (bytes >= bytesEver && limit > 0) {
-            limitApplied = Math.min(limitApplied, limit);
+            rare = rare.withLimit(Math.min(rare.limitApplied, limit));
         }
     }
 
@@ -285,7 +296,7 @@ public final class Partition implements PieceView {
         }
         maxTimestamp = Math.max(maxTimestamp, batch.maxTimestamp());
         bytesEver += sizeBytes;
-        limitApplied = Long.MAX_VALUE;
+forgetLimit();
         nextOffset = batch.baseOffset() + batch.recordCount();
     }
 
@@ -333,7 +344,6 @@ public final class Partition implements PieceView {
         maxTimestamp = words[at + 7];
         bornMillis = words[at + 8];
         piece = Piece.FIRST;
-        evictedOffset = 0;
-        bytesBeforeEvicted = 0;
+rare = Rare.NONE.withLimit(rare.limitApplied);
     }
 }

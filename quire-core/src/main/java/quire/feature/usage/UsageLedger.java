@@ -50,7 +50,7 @@ public final class UsageLedger implements JournalStateMachine {
         long storedBytes;
 
         /** Saves a look-up for all its batches but the first after a checkpoint. */
-        long notedAtCheckpoint = -1;
+        int notedAtCheckpoint = -1;
 
         BilledPiece(Balances.@Nullable Total payer, long storedBytes) {
             this.payer = payer;
@@ -71,7 +71,7 @@ public final class UsageLedger implements JournalStateMachine {
     private final LedgerBackup backup = new LedgerBackup(balances);
     private long bytesInRows;
 
-    private long checkpoints;
+    private int checkpoints;
     private boolean isUsed;
 
     UsageLedger(LongUnaryOperator sizeOfPiece) {

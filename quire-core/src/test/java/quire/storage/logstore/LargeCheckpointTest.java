@@ -1,5 +1,6 @@
 package quire.storage.logstore;
 
+import java.lang.management.BufferPoolMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -40,6 +41,26 @@ class LargeCheckpointTest {
         int stateBytes = workload.journals.getFirst().replica().state().encode().length;
 
         assertThat(frameLengths(firstFile())).hasSizeGreaterThan(3).allMatch(length -> length < stateBytes + 1000);
+        workload.crashAndCheck();
+    }
+
+    @Test
+    void statesOfMegabytesWaitOutsideTheHeapAndAreWrittenWhole() throws IOException {
+        for (ModelledJournal journal : workload.journals) {
+            journal.append(new Payload.OpenPartitions(LongStream.rangeClosed(1, 40_000).boxed().toList()));
+            journal.replica().commit(journal.replica().end());
+        }
+        String old = firstFile();
+        long mostDirectBytes = 0;
+
+        callForAWholeCheckpoint();
+        for (int turn = 1; firstFile().equals(old); turn++) {
+            assertThat(turn).isLessThan(300);
+            workload.running().runFor(100);
+            mostDirectBytes = Math.max(mostDirectBytes, ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream().mapToLong(BufferPoolMXBean::getTotalCapacity).sum());
+        }
+
+        assertThat(mostDirectBytes).isGreaterThan(2 << 20);
         workload.crashAndCheck();
     }
 

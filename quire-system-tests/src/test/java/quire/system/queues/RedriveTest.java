@@ -1,5 +1,12 @@
 package quire.system.queues;
 
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
+import java.util.Base64;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -132,6 +139,27 @@ class RedriveTest extends TenantWithQueues {
         producer.send(letter("many", "many", "many", "job")).get();
 
         assertThat(quire("redrive many")).contains("Redrove 1 ", "so those from job-00000");
+    }
+
+    @Test
+    void consolesRedriveCarriesALetterThatInflatesFar() throws Exception {
+        createQueueWithLetters("vast");
+        Map<String, Object> settings = security.settings(login);
+        settings.putAll(Map.of("compression.type", "zstd", "max.request.size", 30 << 20));
+        try (var large = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            large.send(letter("vast", "vast", "vast", "x".repeat(20 << 20))).get();
+        }
+        String credentials = Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
+        var request = HttpRequest.newBuilder(URI.create("https://%s/api/queue/redrive?name=vast".formatted(cluster.node(1).httpAddress())))
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .headers("Authorization", "Basic " + credentials, "Content-Type", "application/json")
+                .build();
+
+        try (HttpClient http = HttpClient.newBuilder().sslContext(security.trust).build()) {
+            assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body()).contains("\"redriven\":1");
+        }
+
+        assertThat(valuesIn("vast")).map(String::length).containsExactly(20 << 20);
     }
 
     private void createQueueWithLetters(String name) throws Exception {
