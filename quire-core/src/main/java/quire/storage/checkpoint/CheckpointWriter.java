@@ -29,7 +29,7 @@ import quire.storage.replica.Transfer;
 
 /** Gathers what a checkpoint says, and writes it. The {@link Checkpointer} says when, and on which thread. */
 public final class CheckpointWriter {
-private static final int MAX_HEAP_BYTES_AHEAD = 2 << 20;
+private static final int MAX_HEAP_BYTES_AHEAD = 1 << 20;
 
     /**
      * What step 1 notes.
@@ -197,7 +197,7 @@ private static final int MAX_HEAP_BYTES_AHEAD = 2 << 20;
         return true;
     }
 
-    /** All the states together take half as much again as their partitions, which a full heap has no room for. */
+    /** All the states together may take more than a heap that is full of partitions has left. */
     private ByteBuffer hold(byte[] whole) {
         return wholeBytesAhead() < MAX_HEAP_BYTES_AHEAD ? ByteBuffer.wrap(whole) : ByteBuffer.allocateDirect(whole.length).put(0, whole);
     }

@@ -1,5 +1,6 @@
 package quire.storage.logstore;
 
+import java.util.Random;
 import java.lang.management.BufferPoolMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,12 +24,16 @@ class LargeCheckpointTest {
             new StoreConfig(1, 128 << 10, 64 << 10, 32 << 10, 16 << 10, 3_600_000, 3_600_000, Long.MAX_VALUE);
     private static final int PARTITIONS = 2000;
 
-    private final Workload workload = new Workload(5, CONFIG);
+    private Workload workload = new Workload(5, CONFIG);
 
     LargeCheckpointTest() throws IOException {
+        open(PARTITIONS);
+    }
+
+    private void open(int partitions) throws IOException {
         for (ModelledJournal journal : workload.journals) {
             journal.append(new Payload.OpenPartitions(
-                    LongStream.rangeClosed(1, PARTITIONS).boxed().toList()));
+                    LongStream.rangeClosed(1, partitions).boxed().toList()));
             journal.replica().commit(journal.replica().end());
         }
         workload.running().runFor(10_000);
@@ -45,22 +50,12 @@ class LargeCheckpointTest {
     }
 
     @Test
-    void statesOfMegabytesWaitOutsideTheHeapAndAreWrittenWhole() throws IOException {
-        for (ModelledJournal journal : workload.journals) {
-            journal.append(new Payload.OpenPartitions(LongStream.rangeClosed(1, 40_000).boxed().toList()));
-            journal.replica().commit(journal.replica().end());
-        }
-        String old = firstFile();
-        long mostDirectBytes = 0;
+    void statesThatAreLargeOnlyTogetherShareNoFrame() throws IOException {
+        workload = new Workload(5, StoreConfig.sizedFor(1, 256 << 20));
+        open(20_000);
+        int stateBytes = workload.journals.getFirst().replica().state().encode().length;
 
-        callForAWholeCheckpoint();
-        for (int turn = 1; firstFile().equals(old); turn++) {
-            assertThat(turn).isLessThan(300);
-            workload.running().runFor(100);
-            mostDirectBytes = Math.max(mostDirectBytes, ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream().mapToLong(BufferPoolMXBean::getTotalCapacity).sum());
-        }
-
-        assertThat(mostDirectBytes).isGreaterThan(2 << 20);
+        assertThat(frameLengths(firstFile())).allMatch(length -> length < stateBytes + 10_000);
         workload.crashAndCheck();
     }
 
