@@ -196,7 +196,9 @@ public final class TierReader implements EvictedBatches, NodeService {
                     || (Failures.isNoSuchObject(failure) && piece.map().version() != version)) {
                 return again.get();
             }
-            onFailure(failure);
+            if (!piece.hasEvictedEarly(offset)) {
+                onFailure(failure);
+            }
             return failedFuture(failure);
         });
     }

@@ -21,6 +21,11 @@ record TieredPiece(String tenant, ReplicaView replica, PieceKey key) {
         return key.in(replica.state()) instanceof PieceView piece && piece.startOffset() <= offset;
     }
 
+    /** A replica that is behind frees what its leader has evicted, before its own map lists that. */
+    boolean hasEvictedEarly(long offset) {
+        return offset >= replica.state().localStart(key.pieceId());
+    }
+
     /** An accepted loss can take the entry that listed an object, though the disk has let go of the batches. */
     IOException unlisted(long offset) {
         return new IOException(
