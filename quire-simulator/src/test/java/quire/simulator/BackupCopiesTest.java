@@ -131,6 +131,30 @@ class BackupCopiesTest {
     }
 
     @Test
+    void aTableThatIsCleanedBeforeAndAfterAnOutingKeepsItsOldKeysWhileItsJournalsBackupsFail() {
+        SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
+        int elsewhere = cluster.createPartition("shop.invoices").journal();
+        fill(table, 3);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.bucket().refuse(key -> key.startsWith("backup/") && key.contains("/" + orders.journal() + "/"));
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                table.topic().number(),
+                Map.of("min.compaction.lag.ms", "0", "max.compaction.lag.ms", "10"),
+                List.of()));
+        cluster.runUntil(() -> table.history.cleaning.cleanedEnd() == 3, ofMillis(5000));
+
+        table.moveTo(elsewhere);
+        table.produce("away=1").awaitAcknowledged();
+        table.moveTo(orders.journal());
+        cluster.runUntil(() -> table.history.cleaning.cleanedEnd() == 4, ofMillis(5000));
+        cluster.runFor(ofMillis(5 * PERIOD_MILLIS));
+
+        assertThat(read(restore(), table))
+                .filteredOn(text -> text.startsWith("key"))
+                .hasSize(3);
+    }
+
+    @Test
     void aCopyThatTheBucketLosesIsMadeAgainEvenInAnIdleCluster() {
         SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
         fill(table, 6);

@@ -107,7 +107,7 @@ public final class BackupPart implements JournalPart {
         if (message instanceof RestoreMessage.AwaitSaved question
                 && log != null
                 && ofJournal != null
-                && question.copyIds().stream().allMatch(ofJournal::isSavedOrGone)) {
+                && ofJournal.hasSaved(question.copyIds())) {
             // A deposed leader would take its successor's copy for a dropped one.
             var _ = log.confirm().thenAccept(leads -> {
                 if (leads) {

@@ -2,8 +2,10 @@ package quire.feature.tiering.backup;
 
 import static quire.model.WatchedFuture.completedFuture;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,9 +21,11 @@ import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.UploadService;
+import quire.model.PieceIds;
 import quire.model.WatchedFuture;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.SealedPiece;
+import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
@@ -57,6 +61,9 @@ final class JournalBackups {
     /** Found since the latest backup began. */
     private final Set<ObjectName> lostCopies = new HashSet<>();
 
+    /** By the id of each dropped copy that another journal waits for, the position at which it was first found to be gone. */
+    private final Map<Long, Long> goneCopies = new HashMap<>();
+
     private Manifest.Legacy previous = Manifest.Legacy.NONE;
 
     private BackupName previousName = new BackupName(0, 0, 0, 0, 0);
@@ -91,8 +98,20 @@ final class JournalBackups {
                 epoch, journal.replica().state().position(), journal.nowMillis(), bucket.latestWallMillis(), 0);
     }
 
-    boolean isSavedOrGone(long copyId) {
-        return !(journal.replica().state().partition(copyId) instanceof Partition copy) || previous.of(copy) != null;
+    /** Whether the latest backup has each of these copies, or whatever has replaced it. The question is repeated until it has. */
+    boolean hasSaved(List<Long> copyIds) {
+        JournalState state = journal.replica().state();
+        boolean hasAll = true;
+        for (long id : copyIds) {
+            hasAll &= state.partition(id) instanceof Partition copy
+                    ? previous.of(copy) != null
+                    : savedPosition >= goneCopies.computeIfAbsent(id, _ -> state.position())
+                            && !lateCopies.include(PieceIds.partitionOf(id));
+        }
+        if (hasAll) {
+            copyIds.forEach(goneCopies::remove);
+        }
+        return hasAll;
     }
 
     /** Whether the latest backup has the open piece, and lists nothing of the earlier one before the row's start. */
@@ -333,6 +352,7 @@ final class JournalBackups {
         remember(name, legacy);
         latest = name;
         savedVersion = version;
+        goneCopies.values().removeIf(position -> position <= savedPosition);
         savedPosition = name.position();
         pruner.add(name);
         rhythm.onSaved(name, lateCopies.isEmpty());

@@ -59,6 +59,10 @@ final class LateCopies {
         return byPartition.isEmpty();
     }
 
+    boolean include(long partitionId) {
+        return byPartition.containsKey(partitionId);
+    }
+
     boolean holdsCleaningOf(long partitionId) {
         return byPartition.get(partitionId) instanceof Late late && late.isGaining;
     }
