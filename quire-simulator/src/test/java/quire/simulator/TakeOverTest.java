@@ -86,6 +86,25 @@ class TakeOverTest {
     }
 
     @Test
+    void theMarksOfNodesThatCouldHaveGoneBackToTheLastReleaseDoNotReplaceTheOperatorsWord() {
+        SimulatedCluster upgrading = SimulatedCluster.withNodes(3).bucket(Remains.of(first).settings()).unfinalised().start();
+        upgrading.createPartition("shop.orders");
+        upgrading.runFor(ofSeconds(20));
+        assertThat(upgrading.bucket().objects().keySet()).anyMatch(key -> key.contains("/node-"));
+        SimulatedCluster restored = restore(upgrading);
+
+        assertThatThrownBy(() -> Remains.takeOver(restored)).hasMessageContaining("--stopped");
+    }
+
+    @Test
+    void aRestoreIsRefusedIfAnotherClusterHasTakenOverThePrefixOfItsOlderMessages() {
+        SimulatedCluster second = restore(first);
+        second.await(PrefixOwner.inherit(second.bucket().under(Remains.of(first).prefix()), 77));
+
+        assertThatThrownBy(() -> restore(second)).hasMessageContaining("may be missing");
+    }
+
+    @Test
     void anIdleClusterThatStillRunsIsNotTakenOver() {
         String prefix = Remains.of(first).prefix();
         SimulatedCluster trial = restore(first);

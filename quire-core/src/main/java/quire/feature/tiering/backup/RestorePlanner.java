@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import quire.model.metadata.Restoration;
+import quire.feature.tiering.bucket.PrefixOwner;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.time.Instant;
@@ -86,6 +88,7 @@ final class RestorePlanner {
     }
 
     private RestorePlan plan() {
+        catalog.restoration().sources().forEach(this::checkHeirsOf);
         List<JournalKind> journals = journals();
         errand.forEachJournal(journals.size(), this::check, this::add);
         List<String> removed = new ArrayList<>();
@@ -133,6 +136,16 @@ final class RestorePlanner {
             }
         }
         return found;
+    }
+
+    /** The objects may all be there still, but a cluster that has taken their prefix over erases those that it doesn't need itself. */
+    private void checkHeirsOf(Restoration.Source source) {
+        Bucket there = bucket.bucket().under(source.prefix());
+        List<String> others = errand.await(PrefixOwner.heirsBesides(there, clusterId, catalog.restoration()));
+        if (!others.isEmpty() && errand.await(PrefixOwner.isMarkedBy(there, source.clusterId()))) {
+            unsaved.add("the older messages lie under the prefix '%s', where the restored cluster %s erases them since it took that over"
+                    .formatted(source.prefix(), String.join(" or ", others)));
+        }
     }
 
     private BackupFolder folderOf(int journal) {

@@ -1,7 +1,6 @@
 package quire.feature.tiering.backup;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -86,14 +85,13 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand, b
     }
 
     private boolean isMarked(Restoration.Source source, Restoration restoration) {
-        List<String> heirs = new ArrayList<>(errand.await(PrefixOwner.heirs(under(source))));
-        boolean isMarked = heirs.remove(PrefixOwner.nameOf(node.cluster().clusterId()));
-        restoration.sources().forEach(predecessor -> heirs.remove(PrefixOwner.nameOf(predecessor.clusterId())));
+        long self = node.cluster().clusterId();
+        List<String> heirs = errand.await(PrefixOwner.heirsBesides(under(source), self, restoration));
         errand.require(
                 heirs.isEmpty(),
                 "another restored cluster, %s, has taken over the prefix '%s'"
                         .formatted(String.join(" or ", heirs), source.prefix()));
-        return isMarked;
+        return errand.await(PrefixOwner.heirs(under(source))).contains(PrefixOwner.nameOf(self));
     }
 
     private void requireSilent(Restoration.Source source) {
@@ -120,8 +118,8 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand, b
         long nowMillis = bucket.bucketWallMillis();
         NodeMarks.Listing listed = errand.await(marks.list());
         errand.require(
-                listed.hasNodes() || isSaidToBeStopped,
-                "the cluster of the prefix '%s' ran 0.2.0, whose nodes can't be asked whether they still run; if any does, its messages would be erased. Make sure that all have stopped for good, and add --stopped"
+                listed.canNodesBeAsked() || isSaidToBeStopped,
+                "the cluster of the prefix '%s' ran 0.2.0, or could go back to it, whose nodes can't be asked whether they still run; if any does, its messages would be erased. Make sure that all have stopped for good, and add --stopped"
                         .formatted(source.prefix()));
         for (NodeMarks.Probe probe : listed.probes()) {
             if (!probe.heir().equals(PrefixOwner.nameOf(self))) {

@@ -21,6 +21,7 @@ import quire.spi.BucketSettings;
  *
  * <pre>
  * nodes/CLUSTER/node-ID-FINGERPRINT   this node has this bucket and prefix, and a bucket.key with that fingerprint
+ * nodes/CLUSTER/finalised             every node answers probes from now on
  * nodes/CLUSTER/probe-HEIR-MILLIS     a restored cluster asks whether any node still uses the prefix
  * nodes/CLUSTER/probe-HEIR-MILLIS-alive   one does
  * </pre>
@@ -29,6 +30,7 @@ public record NodeMarks(Bucket bucket, long clusterId) {
     private static final Pattern NODE = Pattern.compile("node-([0-9]{1,10})-([0-9a-f]+)");
     private static final Pattern PROBE = Pattern.compile("probe-([0-9a-f]{16})-([0-9]{1,18})");
     private static final String ALIVE = "-alive";
+    private static final String FINALISED = "finalised";
 
     /** @param askedMillis by the bucket's clock */
     public record Probe(String name, String heir, long askedMillis, boolean isAnswered) {}
@@ -41,9 +43,9 @@ public record NodeMarks(Bucket bucket, long clusterId) {
                             mark -> (int) Long.parseLong(mark.group(1)), mark -> mark.group(2), (first, _) -> first));
         }
 
-        /** Those of 0.2.0 leave none. */
-        public boolean hasNodes() {
-            return !fingerprints().isEmpty();
+        /** A node's own mark doesn't show that, since it stays if the node goes back to 0.2.0. */
+        public boolean canNodesBeAsked() {
+            return names.contains(FINALISED);
         }
 
         List<String> marksOf(int node) {
@@ -97,6 +99,10 @@ public record NodeMarks(Bucket bucket, long clusterId) {
 
     CompletableFuture<Void> put(String name) {
         return bucket.put(folder() + name, List.of(US_ASCII.encode("A mark of a Quire node.\n")));
+    }
+
+    CompletableFuture<Void> noteFinalised() {
+        return put(FINALISED);
     }
 
     List<String> keysOf(List<String> names) {

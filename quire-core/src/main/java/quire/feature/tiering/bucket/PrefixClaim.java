@@ -144,9 +144,11 @@ final class PrefixClaim {
         return PrefixOwner.requireNoHeir(marks.bucket())
                 .thenCompose(_ -> read(marks, roll))
                 .thenCompose(listed -> isHeld && listed.marksOf(roll.self()).contains(own)
-                        ? completedFuture(null)
+                        ? completedFuture(listed)
                         : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId())
-                                .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed)));
+                                .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed))
+                                .thenApply(_ -> listed))
+                .thenCompose(listed -> roll.isFinalised() && !listed.canNodesBeAsked() ? marks.noteFinalised() : completedFuture(null));
     }
 
     private CompletableFuture<NodeMarks.Listing> read(NodeMarks marks, ClusterRoll roll) {

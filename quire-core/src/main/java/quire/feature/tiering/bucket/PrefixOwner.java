@@ -1,5 +1,6 @@
 package quire.feature.tiering.bucket;
 
+import quire.model.metadata.Restoration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
@@ -82,6 +83,14 @@ public final class PrefixOwner {
     /** The restored clusters that have taken it over. */
     public static CompletableFuture<List<String>> heirs(Bucket bucket) {
         return marks(bucket, HEIRS);
+    }
+
+    /** The same, without a cluster and those from which it descends. */
+    public static CompletableFuture<List<String>> heirsBesides(Bucket bucket, long clusterId, Restoration descent) {
+        return heirs(bucket).thenApply(heirs -> heirs.stream()
+                .filter(heir -> !heir.equals(nameOf(clusterId))
+                        && descent.sources().stream().noneMatch(source -> heir.equals(nameOf(source.clusterId()))))
+                .toList());
     }
 
     /** From then on nobody can restore from the prefix, and its owner's nodes don't use it if they start again. */
