@@ -182,7 +182,7 @@ public final class TierReader implements EvictedBatches, NodeService {
         return unlessOvertaken(
                         piece,
                         query.offset(),
-                        new TierSearch(piece, slack, lookups, loader).first(query, end),
+                        new TierSearch(piece, slack, lookups, loader).firstUnlessInAGap(query, end),
                         () -> from.apply(0))
                 .thenCompose(found -> found.isPresent() ? completedFuture(found) : from.apply(end));
     }

@@ -1,5 +1,6 @@
 package quire.feature.tiering.read;
 
+import quire.model.WatchedFuture;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -14,8 +15,20 @@ import quire.spi.EvictedBatches.Slack;
 
 /** One search of a piece's batches in the bucket. It goes from the map to an extent's table and then to a block, as far as it must. */
 record TierSearch(TieredPiece piece, @Nullable Slack slack, MapLookups lookups, PartLoader loader) {
-    /** Empty if the query selects no batch that begins before the end. */
-    CompletableFuture<Optional<BatchInfo>> first(BatchQuery query, long end) {
+    /** Empty if the query selects no batch that begins before the end. It fails if the answer may lie among offsets that a rebuilt map lacks. */
+    CompletableFuture<Optional<BatchInfo>> firstUnlessInAGap(BatchQuery query, long end) {
+        return lookups.extents(piece, span -> span.endOffset() > query.offset(), 1).thenCompose(listed -> {
+            boolean isSure = listed.stream()
+                    .map(Extent::span)
+                    .anyMatch(next -> next.baseOffset() <= query.offset()
+                            || next.firstMillis() < query.timeMillis()
+                            || next.bytesBefore() <= query.bytesBefore()
+                            || next.firstEpoch() < query.epoch());
+            return isSure ? first(query, end) : WatchedFuture.failedFuture(piece.unlisted(query.offset()));
+        });
+    }
+
+    private CompletableFuture<Optional<BatchInfo>> first(BatchQuery query, long end) {
         return lookups.extents(piece, span -> selects(query, span), 1).thenCompose(extents -> {
             if (extents.isEmpty() || extents.getFirst().span().baseOffset() >= end) {
                 return completedFuture(Optional.empty());

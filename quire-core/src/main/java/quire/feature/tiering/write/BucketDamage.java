@@ -16,6 +16,8 @@ final class BucketDamage {
     /** Wrong bytes can come a few times running without the run being damaged. */
     private static final int FAILURES_OF_A_LOST_MAP = 3;
 
+    private static final int SEARCHES_FOR_A_LOST_OBJECT = 5;
+
     private final int journal;
 
     /** Those that failed the check before an eviction, so that some of their batches are still on the disks. */
@@ -23,6 +25,9 @@ final class BucketDamage {
 
     private Set<ObjectName> unreadable = Set.of();
     private int mapFailures;
+    private long unfoundOffsets;
+    private Set<ObjectName> lastListed = Set.of();
+    private int agreeingSearches;
     private String mapTrouble = "";
 
     BucketDamage(int journal) {
@@ -63,12 +68,22 @@ final class BucketDamage {
         }
     }
 
+    /** Whether several searches of the objects in a row have missed just so many evicted offsets, and none has left out an object that the one before listed. */
+    boolean confirmsUnfound(long offsets, Set<ObjectName> listed) {
+        agreeingSearches = offsets == unfoundOffsets && listed.containsAll(lastListed) ? agreeingSearches + 1 : 1;
+        unfoundOffsets = offsets;
+        lastListed = listed;
+        return agreeingSearches >= SEARCHES_FOR_A_LOST_OBJECT;
+    }
+
     boolean isMapLost() {
         return mapFailures >= FAILURES_OF_A_LOST_MAP;
     }
 
     void onMapReadWhole() {
         mapFailures = 0;
+        agreeingSearches = 0;
+        lastListed = Set.of();
     }
 
     List<String> warnings() {

@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.model.WatchedFuture;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -67,8 +68,13 @@ final class MapPass {
 
     CompletableFuture<Result> run() {
         var classes = new RetentionClasses(term.service.node.cluster().catalog(), term.bucket.settings());
-        return new MapScan(term, edit.map.runs(), edit.map.recent())
-                .forEach(extent -> count(extent, classes))
+        return WatchedFuture.supplyAsync(() -> new MapGaps(term), term.bucket.worker())
+                .thenCompose(gaps -> new MapScan(term, edit.map.runs(), edit.map.recent())
+                        .forEach(extent -> {
+                            gaps.onListed(extent);
+                            count(extent, classes);
+                        })
+                        .thenRun(gaps::requireNone))
                 .thenCompose(_ -> isThorough ? compareWithListing() : completedFuture(null))
                 .thenComposeAsync(_ -> rewrite(plan()), term.bucket.worker())
                 .thenComposeAsync(_ -> commit(), term.bucket.worker())

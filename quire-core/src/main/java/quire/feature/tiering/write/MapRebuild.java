@@ -1,5 +1,8 @@
 package quire.feature.tiering.write;
 
+import java.util.HashSet;
+import quire.feature.tiering.state.TierMap;
+import java.util.function.BinaryOperator;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -20,7 +23,6 @@ import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.TierEntry;
 import quire.model.WatchedFuture;
-import quire.model.metadata.Topic;
 import quire.partition.Partition;
 import quire.spi.PieceView;
 
@@ -29,7 +31,10 @@ import quire.spi.PieceView;
  * left a state that doesn't know all the objects for which batches were evicted.
  *
  * <p>Any object may be used, even one that never counted: only committed batches are uploaded, and no offset is used twice. The new
- * map covers what has been evicted, or isn't committed at all. What is still on the disks is uploaded again.
+ * map covers what has been evicted, as far back as each piece's objects go. What is still on the disks is uploaded again.
+ *
+ * <p>A listing may leave objects out. So a map with {@linkplain MapGaps gaps} takes several listings that agree, and counts as damaged still: no pass
+ * sweeps up what it lacks, and the objects are looked for again.
  */
 final class MapRebuild {
     /** A copy is newer than what it has replaced, and so isn't about to be deleted by an earlier leader. */
@@ -37,44 +42,69 @@ final class MapRebuild {
             extent -> extent.place().object(),
             Comparator.comparingInt(ObjectName::epoch).thenComparingLong(ObjectName::sequence));
 
+    private static final int UNUSABLE = Integer.MAX_VALUE;
+
     private final LeaderTerm term;
     private final Map<PieceKey, List<Extent>> found = new TreeMap<>();
     private final Map<PieceKey, List<Extent>> chains = new TreeMap<>();
+    private final Set<ObjectName> listed = new HashSet<>();
+    private final BucketDamage damage;
     private long storedBytes;
+    private long unfoundOffsets;
 
-    MapRebuild(LeaderTerm term) {
+    MapRebuild(LeaderTerm term, BucketDamage damage) {
         this.term = term;
+        this.damage = damage;
     }
 
     /** A new map has all that is local uploaded again, so the old one gets another try: the bucket may only have had a bad spell. */
     CompletableFuture<Void> run() {
-        return term.tiers().lacksEvictedBatches()
-                ? rebuild()
-                : new MapScan(term, term.tiers().map().runs(), List.of())
-                        .forEach(_ -> {})
-                        .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
-                                ? rebuild()
-                                : WatchedFuture.failedFuture(failure));
+        return gapsInOldMap().thenCompose(gaps -> gaps == 0 ? completedFuture(null) : rebuild(gaps));
     }
 
-    private CompletableFuture<Void> rebuild() {
-        var out = new RunUploads(term);
+    private CompletableFuture<Integer> gapsInOldMap() {
+        if (term.tiers().lacksEvictedBatches()) {
+            return completedFuture(UNUSABLE);
+        }
+        TierMap map = term.tiers().map();
+        return WatchedFuture.supplyAsync(() -> new MapGaps(term), term.bucket.worker())
+                .thenCompose(gaps -> new MapScan(term, map.runs(), map.recent()).forEach(gaps::onListed).thenApply(_ -> gaps.count()))
+                .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
+                        ? completedFuture(UNUSABLE)
+                        : WatchedFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Void> rebuild(int oldGaps) {
         return FolderListing.forEachPage(term, _ -> true, page -> term.forEach(page, this::readDirectory))
+                .thenApplyAsync(_ -> chainAll(), term.bucket.worker())
                 .thenComposeAsync(
-                        _ -> {
-                            term.state.partitions().stream()
-                                    .filter(Partition::hasEvicted)
-                                    .forEach(this::chain);
-                            Set<ObjectName> used = chains.values().stream()
-                                    .flatMap(List::stream)
-                                    .map(extent -> extent.place().object())
-                                    .collect(Collectors.toSet());
-                            return term.forEach(found.keySet(), piece -> {
-                                write(piece, used, out);
-                                return out.uploadIfFull();
-                            });
+                        gaps -> {
+                            boolean isSure = (damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty()) || gaps.count() == 0;
+                            CompletableFuture<Void> made = isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
+                            return made.thenRun(gaps::requireNone);
                         },
+                        term.engine);
+    }
+
+    private MapGaps chainAll() {
+        term.state.partitions().stream().filter(Partition::hasEvicted).forEach(this::chain);
+        var gaps = new MapGaps(term);
+        chains.values().forEach(chain -> chain.forEach(gaps::onListed));
+        return gaps;
+    }
+
+    private CompletableFuture<Void> commit() {
+        var out = new RunUploads(term);
+        return WatchedFuture.supplyAsync(
+                        () -> chains.values().stream()
+                                .flatMap(List::stream)
+                                .map(extent -> extent.place().object())
+                                .collect(Collectors.toSet()),
                         term.bucket.worker())
+                .thenCompose(used -> term.forEach(found.keySet(), piece -> {
+                    write(piece, used, out);
+                    return out.uploadIfFull();
+                }))
                 .thenCompose(_ -> out.finish())
                 .thenComposeAsync(
                         runs -> term.commitNewMap(new TierEntry.MapRebuilt(runs, storedBytes, unusualEnds())),
@@ -82,6 +112,7 @@ final class MapRebuild {
     }
 
     private CompletableFuture<?> readDirectory(FolderListing.Found object) {
+        listed.add(object.name());
         return term.bucket
                 .checked(() -> new ObjectReader(term.bucket.bucket()).directory(object.name(), object.sizeBytes()))
                 .exceptionallyCompose(failure ->
@@ -91,11 +122,13 @@ final class MapRebuild {
                                 .add(extent)));
     }
 
-    /** Finds extents that follow each other exactly, from the piece's start to its local start. */
+    /** Finds extents that follow each other exactly up to the piece's local start, from its start or as near to that as any do. */
     private void chain(Partition piece) {
         long localStart = piece.localStart();
         long start = piece.startOffset();
-        NavigableMap<Long, Extent> byEnd = new TreeMap<>();
+        record Link(Extent extent, long chainedFrom) {}
+        Comparator<Link> byWorth = Comparator.comparingLong(Link::chainedFrom).reversed().thenComparing(Link::extent, BY_AGE);
+        NavigableMap<Long, Link> byEnd = new TreeMap<>();
         found.getOrDefault(PieceKey.of(piece), List.of()).stream()
                 .sorted(Extent.ORDER.thenComparing(BY_AGE))
                 .filter(extent ->
@@ -105,34 +138,27 @@ final class MapRebuild {
                 .filter(extent -> extent.place().object().clusterId() == term.clusterId()
                         || extent.span().endOffset() <= localStart)
                 .forEachOrdered(extent -> {
-                    if (extent.span().baseOffset() <= start
-                            || byEnd.containsKey(extent.span().baseOffset())) {
-                        byEnd.put(extent.span().endOffset(), extent);
-                    }
+                    long base = extent.span().baseOffset();
+                    long from = byEnd.get(base) instanceof Link before ? before.chainedFrom() : Math.max(base, start);
+                    byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
                 });
-        Extent last = byEnd.tailMap(localStart).values().stream()
-                .max(BY_AGE)
-                .orElseThrow(() -> new MapDamagedException("no object has offset %d of %s"
-                        .formatted(byEnd.isEmpty() ? start : byEnd.lastKey(), describe(piece))));
-        List<Extent> chain = new ArrayList<>(List.of(last));
-        while (chain.getLast().span().baseOffset() > start) {
-            chain.add(Objects.requireNonNull(byEnd.get(chain.getLast().span().baseOffset())));
+        Link last = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
+        unfoundOffsets += (last == null ? localStart : last.chainedFrom()) - start;
+        List<Extent> chain = new ArrayList<>();
+        for (Link link = last; link != null; link = byEnd.get(link.extent().span().baseOffset())) {
+            chain.add(link.extent());
         }
-        chains.put(PieceKey.of(piece), chain.reversed());
-    }
-
-    private String describe(Partition piece) {
-        return term.service.node.cluster().catalog().topicOfPartition(piece.id()) instanceof Topic topic
-                ? topic.name() + "-" + topic.indexOf(piece.id())
-                : "a deleted topic";
+        if (!chain.isEmpty()) {
+            chains.put(PieceKey.of(piece), chain.reversed());
+        }
     }
 
     /** The used objects' dead extents are listed too, where they fit, so that they are reclaimed and erased. */
     private void write(PieceKey piece, Set<ObjectName> used, RunUploads out) {
         List<Extent> chain = chains.getOrDefault(piece, List.of());
-        long deadEnd = !chain.isEmpty()
-                ? chain.getFirst().span().baseOffset()
-                : piece.in(term.state) instanceof PieceView held ? held.startOffset() : Long.MAX_VALUE;
+        long deadEnd = Math.min(
+                chain.isEmpty() ? Long.MAX_VALUE : chain.getFirst().span().baseOffset(),
+                piece.in(term.state) instanceof PieceView held ? held.startOffset() : Long.MAX_VALUE);
         List<Extent> rows = new ArrayList<>();
         for (Extent extent : found.getOrDefault(piece, List.of()).stream()
                 .sorted(Extent.ORDER)

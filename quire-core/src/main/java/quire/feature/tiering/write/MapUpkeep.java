@@ -135,7 +135,7 @@ final class MapUpkeep {
     }
 
     private CompletableFuture<Void> rebuild() {
-        return new MapRebuild(term)
+        return new MapRebuild(term, damage)
                 .run()
                 .thenRunAsync(
                         () -> {

@@ -1,0 +1,38 @@
+package quire.feature.tiering.write;
+
+import static java.time.Duration.ofHours;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.Topic;
+
+class MapRebuildTest {
+    private final LoneLeader leader = new LoneLeader(64 << 10, JournalKind.HOT);
+
+    @Test
+    void aPartitionWhoseObjectIsGoneKeepsNoOtherFromANewMapAndIsMendedIfTheObjectReturns() {
+        Topic topic = leader.createTopic(2, Duration.ofDays(7));
+        long unlucky = topic.partitionId(0);
+        long other = topic.partitionId(1);
+        leader.write(unlucky, 100);
+        leader.runFor(ofHours(1));
+        leader.write(unlucky, 100);
+        leader.write(other, 100);
+        leader.runFor(ofHours(2));
+        String key = leader.extentsOf(unlucky).getFirst().place().object().key();
+        byte[] gone = leader.bucket.objects().remove(key);
+        leader.tiers().map().runs().forEach(run -> leader.bucket.objects().remove(run.object().key()));
+
+        leader.runFor(ofHours(7));
+
+        leader.assertAllIsInTheBucket(other);
+        assertThat(leader.extentsOf(unlucky)).singleElement().matches(extent -> extent.span().baseOffset() == 1);
+
+        leader.bucket.objects().put(key, gone);
+        leader.runFor(ofHours(13));
+
+        leader.assertAllIsInTheBucket(unlucky);
+    }
+}
