@@ -1,5 +1,6 @@
 package quire.node;
 
+import quire.node.disk.FolderOrigin;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -105,6 +106,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
+    private final FolderOrigin origin;
     private final int eraAtStart;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fuse) throws IOException {
@@ -137,6 +139,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), this);
         this.controllersFile = new KnownControllersFile(config.data());
+        this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data());
         this.eraAtStart = bookmarkFile.read(store.clusterId()).era();
         this.versionFile = new ClusterVersionFile(config.data());
         links.hearOf(controllersFile.known());
@@ -432,6 +435,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     public List<Controllers.Seat> controllers() {
         List<Controllers.Seat> current = engine.cluster().controllers().voters();
         return current.isEmpty() ? controllersFile.known() : current;
+    }
+
+    @Override
+    public boolean wasDiskCopiedSince(long incarnation) {
+        return origin.wasCopiedSince(incarnation);
     }
 
     @Override

@@ -28,7 +28,7 @@ import quire.model.metadata.Topology;
  * node can't tell. So one log proves nothing, while the longer of two does. The exception is a member that stopped
  * cleanly, and left word of that on its disk. A log that no other confirms is elected only once every replica has answered.
  *
- * <p>Two bad disks can defeat that. They are exposed by the row's floor, or by a replica that has committed more than they
+ * <p>Two bad disks can defeat that. They are exposed if their nodes know them for copies, by the row's floor, or by a replica that has committed more than they
  * hold. The journal then waits for the remaining member, or else for an operator.
  */
 final class LogComparisonElection {
@@ -48,6 +48,11 @@ final class LogComparisonElection {
                     && member.disk() == from.disk()
                     && log.finishedRun() != 0
                     && member.incarnation() == log.finishedRun();
+        }
+
+        /** Whether its disk is the member's, and no copy that may have been made while that ran. */
+        boolean speaksForItsMember(JournalRow row) {
+            return row.hasDiskOf(from) && (!log.isCopy() || isFinalDiskOf(row.memberOn(from.node())));
         }
 
         boolean isBelow(CommitFloor floor) {
@@ -126,6 +131,9 @@ final class LogComparisonElection {
             String proof = "its leader in epoch " + row.floor().epoch() + " had committed "
                     + row.floor().end();
             return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
+        }
+        if (fromMembers.stream().noneMatch(answer -> answer.speaksForItsMember(row))) {
+            return allMembers ? Optional.of(distrustCopies(row)) : Optional.empty();
         }
         if (!corroborated) {
             LOG.warn(
@@ -241,6 +249,20 @@ final class LogComparisonElection {
                 proof,
                 longest.log().end(),
                 row.id());
+        return withoutDisks(row);
+    }
+
+    private static JournalRow distrustCopies(JournalRow row) {
+        LOG.error(
+                "Journal {} may have lost acknowledged messages: its in-sync replicas are all on copies of their disks, none made"
+                        + " after their last clean stop. It takes no writes until you run `quire journal accept-loss {}`. If the"
+                        + " originals exist, put them back first.",
+                row.id(),
+                row.id());
+        return withoutDisks(row);
+    }
+
+    private static JournalRow withoutDisks(JournalRow row) {
         return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());
     }
 
