@@ -1,6 +1,5 @@
 package quire.node;
 
-import quire.node.disk.FolderOrigin;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -43,6 +42,7 @@ import quire.node.config.NodeConfig;
 import quire.node.config.Settings;
 import quire.node.disk.CatalogFile;
 import quire.node.disk.ClusterVersionFile;
+import quire.node.disk.FolderOrigin;
 import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
 import quire.pacing.Cadence;

@@ -87,7 +87,10 @@ class TakeOverTest {
 
     @Test
     void theMarksOfNodesThatCouldHaveGoneBackToTheLastReleaseDoNotReplaceTheOperatorsWord() {
-        SimulatedCluster upgrading = SimulatedCluster.withNodes(3).bucket(Remains.of(first).settings()).unfinalised().start();
+        SimulatedCluster upgrading = SimulatedCluster.withNodes(3)
+                .bucket(Remains.of(first).settings())
+                .unfinalised()
+                .start();
         upgrading.createPartition("shop.orders");
         upgrading.runFor(ofSeconds(20));
         assertThat(upgrading.bucket().objects().keySet()).anyMatch(key -> key.contains("/node-"));

@@ -296,7 +296,7 @@ public final class RoleSwitch {
                     journal.finishedRun(),
                     journal.lastWritten(),
                     journal.replica().flushedEnd() == journal.replica().end(),
-journal.isOnACopy()));
+                    journal.isOnACopy()));
         }
     }
 

@@ -1,10 +1,10 @@
 package quire.model.metadata;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 
 /** What a replica asks of the controller, or tells it, about one journal. */
 public sealed interface JournalRequest {
@@ -41,7 +41,7 @@ public sealed interface JournalRequest {
             long finishedRun,
             CommitFloor lastWritten,
             boolean isFlushed,
-@Since(2) boolean isCopy)
+            @Since(2) boolean isCopy)
             implements JournalRequest {}
 
     /** How far the leader of the floor's epoch has committed. It says so until the journal's row does. */
@@ -75,7 +75,8 @@ public sealed interface JournalRequest {
                             .int32(m.committedEpoch())
                             .int64(m.finishedRun())
                             .struct(m.lastWritten(), CommitFloor::write)
-                            .bool(m.isFlushed()).bool(m.isCopy()),
+                            .bool(m.isFlushed())
+                            .bool(m.isCopy()),
                     in -> new ReportLog(
                             in.int32(),
                             in.int32(),
@@ -85,7 +86,8 @@ public sealed interface JournalRequest {
                             in.int32(),
                             in.int64(),
                             in.struct(CommitFloor::read),
-                            in.bool(), in.bool()))
+                            in.bool(),
+                            in.bool()))
             .add(
                     8,
                     ReportFloor.class,

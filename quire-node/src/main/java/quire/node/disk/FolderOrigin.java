@@ -42,7 +42,9 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
                 ChecksummedFile.flush(Files.createFile(mark));
             }
             var found = new FolderOrigin(
-                    Files.readAttributes(mark, BasicFileAttributes.class).creationTime().toMillis(),
+                    Files.readAttributes(mark, BasicFileAttributes.class)
+                            .creationTime()
+                            .toMillis(),
                     serialOf(deviceOf(mark, devices)),
                     List.of());
             origin = saved.isPresent() ? saved.get().followedBy(found, incarnation) : found;
@@ -59,14 +61,17 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
         boolean isNewCopy = found.bornMillis != bornMillis
                 || (!volume.isEmpty() && !found.volume.isEmpty() && !found.volume.equals(volume));
         if (isNewCopy) {
-            LOG.info("The data folder is a copy. Unless it was made after a clean stop, it can't show by itself what was committed.");
+            LOG.info(
+                    "The data folder is a copy. Unless it was made after a clean stop, it can't show by itself what was committed.");
         }
         List<Long> earlier = isNewCopy ? List.of() : runsSinceCopied;
         return isNewCopy || !earlier.isEmpty()
                 ? new FolderOrigin(
                         found.bornMillis,
                         found.volume,
-                        Stream.concat(Stream.of(incarnation), earlier.stream()).limit(RUNS_KEPT).toList())
+                        Stream.concat(Stream.of(incarnation), earlier.stream())
+                                .limit(RUNS_KEPT)
+                                .toList())
                 : found;
     }
 

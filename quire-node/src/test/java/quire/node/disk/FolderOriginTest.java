@@ -15,7 +15,8 @@ class FolderOriginTest {
     Path root;
 
     private FolderOrigin start(long incarnation, String folder) throws IOException {
-        return FolderOrigin.atStartOf(incarnation, Files.createDirectories(root.resolve(folder)), root.resolve("devices"));
+        return FolderOrigin.atStartOf(
+                incarnation, Files.createDirectories(root.resolve(folder)), root.resolve("devices"));
     }
 
     private void setSerial(String serial) throws IOException {

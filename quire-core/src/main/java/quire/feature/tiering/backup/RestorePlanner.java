@@ -1,7 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.model.metadata.Restoration;
-import quire.feature.tiering.bucket.PrefixOwner;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.time.Instant;
@@ -19,10 +17,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.object.ObjectName;
 import quire.model.StepFailedException;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Restoration;
 import quire.model.metadata.Topic;
 import quire.spi.Bucket;
 
@@ -143,8 +143,9 @@ final class RestorePlanner {
         Bucket there = bucket.bucket().under(source.prefix());
         List<String> others = errand.await(PrefixOwner.heirsBesides(there, clusterId, catalog.restoration()));
         if (!others.isEmpty() && errand.await(PrefixOwner.isMarkedBy(there, source.clusterId()))) {
-            unsaved.add("the older messages lie under the prefix '%s', where the restored cluster %s erases them since it took that over"
-                    .formatted(source.prefix(), String.join(" or ", others)));
+            unsaved.add(
+                    "the older messages lie under the prefix '%s', where the restored cluster %s erases them since it took that over"
+                            .formatted(source.prefix(), String.join(" or ", others)));
         }
     }
 

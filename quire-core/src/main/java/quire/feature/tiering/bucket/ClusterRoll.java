@@ -17,7 +17,12 @@ import quire.partition.JournalState;
  * @param hasUploads whether this node knows that the cluster has put messages in a bucket
  */
 public record ClusterRoll(
-        int self, Set<Integer> nodes, Set<Integer> electors, int votesToFound, boolean isFinalised, boolean hasUploads) {
+        int self,
+        Set<Integer> nodes,
+        Set<Integer> electors,
+        int votesToFound,
+        boolean isFinalised,
+        boolean hasUploads) {
     /** How many nodes of any kind must have marked the prefix, even if it names the cluster already: 0.2.0 let any one node write that. */
     int marksToJoin() {
         return isFinalised ? 2 : 1;

@@ -148,7 +148,9 @@ final class PrefixClaim {
                         : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId())
                                 .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed))
                                 .thenApply(_ -> listed))
-                .thenCompose(listed -> roll.isFinalised() && !listed.canNodesBeAsked() ? marks.noteFinalised() : completedFuture(null));
+                .thenCompose(listed -> roll.isFinalised() && !listed.canNodesBeAsked()
+                        ? marks.noteFinalised()
+                        : completedFuture(null));
     }
 
     private CompletableFuture<NodeMarks.Listing> read(NodeMarks marks, ClusterRoll roll) {

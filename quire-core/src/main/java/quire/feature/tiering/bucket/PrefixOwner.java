@@ -1,6 +1,5 @@
 package quire.feature.tiering.bucket;
 
-import quire.model.metadata.Restoration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
@@ -8,6 +7,7 @@ import static quire.model.WatchedFuture.failedFuture;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quire.model.metadata.Restoration;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 
@@ -87,10 +87,12 @@ public final class PrefixOwner {
 
     /** The same, without a cluster and those from which it descends. */
     public static CompletableFuture<List<String>> heirsBesides(Bucket bucket, long clusterId, Restoration descent) {
-        return heirs(bucket).thenApply(heirs -> heirs.stream()
-                .filter(heir -> !heir.equals(nameOf(clusterId))
-                        && descent.sources().stream().noneMatch(source -> heir.equals(nameOf(source.clusterId()))))
-                .toList());
+        return heirs(bucket)
+                .thenApply(heirs -> heirs.stream()
+                        .filter(heir -> !heir.equals(nameOf(clusterId))
+                                && descent.sources().stream()
+                                        .noneMatch(source -> heir.equals(nameOf(source.clusterId()))))
+                        .toList());
     }
 
     /** From then on nobody can restore from the prefix, and its owner's nodes don't use it if they start again. */

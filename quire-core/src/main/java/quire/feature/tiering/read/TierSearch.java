@@ -1,6 +1,5 @@
 package quire.feature.tiering.read;
 
-import quire.model.WatchedFuture;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.Span;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.BatchQuery;
 import quire.spi.EvictedBatches.Slack;
@@ -17,15 +17,16 @@ import quire.spi.EvictedBatches.Slack;
 record TierSearch(TieredPiece piece, @Nullable Slack slack, MapLookups lookups, PartLoader loader) {
     /** Empty if the query selects no batch that begins before the end. It fails if the answer may lie among offsets that a rebuilt map lacks. */
     CompletableFuture<Optional<BatchInfo>> firstUnlessInAGap(BatchQuery query, long end) {
-        return lookups.extents(piece, span -> span.endOffset() > query.offset(), 1).thenCompose(listed -> {
-            boolean isSure = listed.stream()
-                    .map(Extent::span)
-                    .anyMatch(next -> next.baseOffset() <= query.offset()
-                            || next.firstMillis() < query.timeMillis()
-                            || next.bytesBefore() <= query.bytesBefore()
-                            || next.firstEpoch() < query.epoch());
-            return isSure ? first(query, end) : WatchedFuture.failedFuture(piece.unlisted(query.offset()));
-        });
+        return lookups.extents(piece, span -> span.endOffset() > query.offset(), 1)
+                .thenCompose(listed -> {
+                    boolean isSure = listed.stream()
+                            .map(Extent::span)
+                            .anyMatch(next -> next.baseOffset() <= query.offset()
+                                    || next.firstMillis() < query.timeMillis()
+                                    || next.bytesBefore() <= query.bytesBefore()
+                                    || next.firstEpoch() < query.epoch());
+                    return isSure ? first(query, end) : WatchedFuture.failedFuture(piece.unlisted(query.offset()));
+                });
     }
 
     private CompletableFuture<Optional<BatchInfo>> first(BatchQuery query, long end) {

@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.model.WatchedFuture;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.PassMarks;
 import quire.feature.tiering.state.Retirements;
+import quire.model.WatchedFuture;
 import quire.model.metadata.JournalKind;
 
 /**

@@ -1,19 +1,17 @@
 package quire.feature.tiering.write;
 
-import java.util.HashSet;
-import quire.feature.tiering.state.TierMap;
-import java.util.function.BinaryOperator;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
@@ -22,6 +20,7 @@ import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.TierEntry;
+import quire.feature.tiering.state.TierMap;
 import quire.model.WatchedFuture;
 import quire.partition.Partition;
 import quire.spi.PieceView;
@@ -68,7 +67,9 @@ final class MapRebuild {
         }
         TierMap map = term.tiers().map();
         return WatchedFuture.supplyAsync(() -> new MapGaps(term), term.bucket.worker())
-                .thenCompose(gaps -> new MapScan(term, map.runs(), map.recent()).forEach(gaps::onListed).thenApply(_ -> gaps.count()))
+                .thenCompose(gaps -> new MapScan(term, map.runs(), map.recent())
+                        .forEach(gaps::onListed)
+                        .thenApply(_ -> gaps.count()))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
                         ? completedFuture(UNUSABLE)
                         : WatchedFuture.failedFuture(failure));
@@ -79,8 +80,10 @@ final class MapRebuild {
                 .thenApplyAsync(_ -> chainAll(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
-                            boolean isSure = (damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty()) || gaps.count() == 0;
-                            CompletableFuture<Void> made = isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
+                            boolean isSure = (damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty())
+                                    || gaps.count() == 0;
+                            CompletableFuture<Void> made =
+                                    isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
                             return made.thenRun(gaps::requireNone);
                         },
                         term.engine);
@@ -127,7 +130,8 @@ final class MapRebuild {
         long localStart = piece.localStart();
         long start = piece.startOffset();
         record Link(Extent extent, long chainedFrom) {}
-        Comparator<Link> byWorth = Comparator.comparingLong(Link::chainedFrom).reversed().thenComparing(Link::extent, BY_AGE);
+        Comparator<Link> byWorth =
+                Comparator.comparingLong(Link::chainedFrom).reversed().thenComparing(Link::extent, BY_AGE);
         NavigableMap<Long, Link> byEnd = new TreeMap<>();
         found.getOrDefault(PieceKey.of(piece), List.of()).stream()
                 .sorted(Extent.ORDER.thenComparing(BY_AGE))
@@ -145,7 +149,9 @@ final class MapRebuild {
         Link last = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
         unfoundOffsets += (last == null ? localStart : last.chainedFrom()) - start;
         List<Extent> chain = new ArrayList<>();
-        for (Link link = last; link != null; link = byEnd.get(link.extent().span().baseOffset())) {
+        for (Link link = last;
+                link != null;
+                link = byEnd.get(link.extent().span().baseOffset())) {
             chain.add(link.extent());
         }
         if (!chain.isEmpty()) {

@@ -23,12 +23,17 @@ class MapRebuildTest {
         leader.runFor(ofHours(2));
         String key = leader.extentsOf(unlucky).getFirst().place().object().key();
         byte[] gone = leader.bucket.objects().remove(key);
-        leader.tiers().map().runs().forEach(run -> leader.bucket.objects().remove(run.object().key()));
+        leader.tiers()
+                .map()
+                .runs()
+                .forEach(run -> leader.bucket.objects().remove(run.object().key()));
 
         leader.runFor(ofHours(7));
 
         leader.assertAllIsInTheBucket(other);
-        assertThat(leader.extentsOf(unlucky)).singleElement().matches(extent -> extent.span().baseOffset() == 1);
+        assertThat(leader.extentsOf(unlucky))
+                .singleElement()
+                .matches(extent -> extent.span().baseOffset() == 1);
 
         leader.bucket.objects().put(key, gone);
         leader.runFor(ofHours(13));

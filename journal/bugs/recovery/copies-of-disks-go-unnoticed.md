@@ -1,0 +1,29 @@
+# Copies of two or three disks go unnoticed
+<!-- index: Recovery from a loss | a folder that shows to be a copy is no witness by itself -->
+
+**Found by** a reading of the known issues. If two of a journal's replicas came back from recent snapshots without `--restored`, and the third stayed down or was a copy too, the journal lost what had been acknowledged since, and used its offsets again.
+
+**Cause.** A node judged its disk by the bytes alone, and [those can't tell](../../decisions/old-disks-wait.md).
+
+| what could show a copy | verdict |
+|---|---|
+| A file's inode number | It is often used again, and some file systems change it at each mount |
+| Its time of last change | `chown -R` changes it, which some schedulers run at each start. Every power cut would then need an operator |
+| The device's number, or its world-wide id | They can change with a boot, or with the kernel |
+| **A file's time of birth, and the volume's serial** | Chosen |
+
+| what to do about one | verdict |
+|---|---|
+| Treat it as `--restored` | A cluster that is moved after a clean stop would wait, and so would one copy beside one original |
+| The same, unless it has the mark of a clean stop | A copy from last month's clean stop has one too |
+| **Report it, and let the election judge** | Chosen |
+
+**Fix.** `FolderOrigin` records both facts, and the runs that the folder has seen since they last changed. A replica's report says whether it was last in sync in some other run. The election needs one member that is on its original disk,
+or on a copy from after that very run's clean stop. If every member has answered and none is, the journal waits for an operator. The report's field needs cluster version 2.
+
+**Cost.** A cluster whose folders are all copied after a crash needs `quire journal accept-loss --all`, though it has lost nothing. Its offsets then jump.
+
+**What remains, and has no fix.** A volume that is rolled back in place, or files that are overwritten in place, leave nothing to see. Nor does a whole cluster, controllers included, that goes back to copies from one clean stop, since that is
+also how a cluster is moved. Reading the serial was tested against a made-up tree of devices, and not against real volumes.
+
+**Tests.** `OldDisksTest.twoDisksThatShowToBeCopies…` and `threeDisksThatShowToBeCopies…`, `FolderOriginTest`, and `CopiedFoldersTest` on real nodes. `OldDisksTest.twoCopiesFromTheLastSeconds…` has what remains, and is expected to fail.
