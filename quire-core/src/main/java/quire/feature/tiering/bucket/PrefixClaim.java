@@ -148,9 +148,12 @@ final class PrefixClaim {
                         : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId())
                                 .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed))
                                 .thenApply(_ -> listed))
-                .thenCompose(listed -> roll.isFinalised() && !listed.canNodesBeAsked()
-                        ? marks.noteFinalised()
-                        : completedFuture(null));
+                .thenAccept(listed -> {
+                    if (roll.isFinalised() && !listed.canNodesBeAsked()) {
+                        // No upload waits for it, and the next check tries again.
+                        var _ = marks.noteFinalised();
+                    }
+                });
     }
 
     private CompletableFuture<NodeMarks.Listing> read(NodeMarks marks, ClusterRoll roll) {
