@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket.Fault;
+import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.object.ObjectName;
 import quire.model.Outcome;
 import quire.model.metadata.Quota;
@@ -17,6 +18,12 @@ import quire.model.metadata.Topic;
 class ObjectUpkeepTest extends TieringStory {
     ObjectUpkeepTest() {
         super(ofSeconds(2));
+    }
+
+    /** Any sooner, the fault would keep the leader from claiming its prefix, and so from uploading at all. */
+    private void spoilUploads(Fault fault) {
+        await(a.broker().service(BucketService.class)::mayWrite, ofSeconds(5));
+        bucket.inject(fault, 1);
     }
 
     private List<String> retireEverything() {
@@ -75,7 +82,7 @@ class ObjectUpkeepTest extends TieringStory {
 
     @Test
     void anUploadThatArrivesAfterItsLeaderHasGoneIsSwept() {
-        bucket.inject(Fault.LATE_PUT, 1);
+        spoilUploads(Fault.LATE_PUT);
         orders.produce("paid").awaitAcknowledged();
         cluster.runFor(ofSeconds(2));
         a.restart();
@@ -90,7 +97,7 @@ class ObjectUpkeepTest extends TieringStory {
 
     @Test
     void anUploadThatIsStillBeingCheckedIsNotTakenForAnOrphan() {
-        bucket.inject(Fault.FLIPPED_BIT, 1);
+        spoilUploads(Fault.FLIPPED_BIT);
         orders.produce("paid").awaitAcknowledged();
         cluster.runFor(PASS.plusSeconds(10));
         assertThat(bucket.objects().keySet().stream()
