@@ -21,17 +21,21 @@ public final class LogFolder {
         this.path = path;
     }
 
-    /** For the log's one writer, before each of its flushes. Most find nothing to do. */
-    public void flushIfChanged() throws IOException {
+    /**
+     * For the log's one writer, before each of its flushes. Most find nothing to do.
+     *
+     * @param isSnapshotArriving if so, the group's folder names it, and without it the next entries follow nothing
+     */
+    public void flushIfChanged(boolean isSnapshotArriving) throws IOException {
         var now = new Listing(Files.getLastModifiedTime(path), SegmentFile.list(path));
         if (now.equals(flushed)) {
             return;
         }
         ChecksummedFile.flush(path);
-        // The group's folder also names a snapshot that has just arrived, without which the next entries follow
-        // nothing.
         Path group = path.toAbsolutePath().resolveSibling("");
-        ChecksummedFile.flush(group);
+        if (flushed == null || isSnapshotArriving) {
+ ChecksummedFile.flush(group);
+}
         if (flushed == null) {
             Path voter = group.resolveSibling("");
             ChecksummedFile.flush(voter);

@@ -85,7 +85,7 @@ final class ListenerMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
-            logFolder.flushIfChanged();
+            logFolder.flushIfChanged(installing);
             return WatchedFuture.completedFuture(null);
         } catch (IOException e) {
             return WatchedFuture.failedFuture(e);
