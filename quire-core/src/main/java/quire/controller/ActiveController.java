@@ -84,12 +84,13 @@ final class ActiveController {
     private final ReportedFloors journalFloors = new ReportedFloors();
     private final AdminQueue adminRequests;
     private final TopicNameGuard topicNames;
+    private final OperatorOrders orders;
+    private final CommitWriter writer;
     private long tick;
     private boolean balanceDue;
     private boolean decisionDue = true;
     private boolean busy;
     private boolean retired;
-    private byte[] lastCommitted = new byte[0];
 
     ActiveController(
             ControllerConfig config,
@@ -125,6 +126,8 @@ final class ActiveController {
         this.rescue = new CatalogRescue(state, network);
         this.voters = new VoterKeeper(state, quorum, thread, config.replaceMillis());
         this.restore = new RestoreEditor(state, floors, pool::addExactly);
+this.orders = new OperatorOrders(mover, policy, elector, history, auditor);
+this.writer = new CommitWriter(state, quorum, network, thread);
         duplicates.recall(state.topology());
         this.registrar = new NodeRegistrar(clusterId, history, new VersionRules(state), detector, duplicates, network);
     }
@@ -255,8 +258,7 @@ final class ActiveController {
 
     void committed(byte[] encoded, ChangeSet set) {
         topicNames.committed(set.changes());
-        lastCommitted = encoded;
-        CommitBroadcast.send(set, encoded, state.topology(), network);
+writer.committed(encoded, set);
     }
 
     /** Lets the messages that have already arrived join the same commit. */
@@ -384,8 +386,8 @@ final class ActiveController {
         AdminCommandExecutor executor = new AdminCommandExecutor(
                 state,
                 pending,
-                journal -> acceptLoss(journal, pending),
-                this::moveForOperator,
+                journal -> orders.acceptLoss(journal, pending),
+                orders::move,
                 voters,
                 pool,
                 topicNames,
@@ -397,53 +399,18 @@ final class ActiveController {
         return answers;
     }
 
-    private AdminResult moveForOperator(AdminCommand.MovePartitions command) {
-        AdminResult verdict = mover.checkTarget(command.journal());
-        if (verdict.isOk()) {
-            verdict = mover.checkSources(command.moves());
-        }
-        if (verdict.isOk()) {
-            mover.request(command.moves());
-            policy.keepFromHome(command.moves());
-        }
-        return verdict;
-    }
-
-    private AdminResult acceptLoss(int journal, PendingCommit pending) {
-        AdminResult result =
-                journal == AdminCommand.AcceptLoss.OF_PIECES ? AdminResult.OK : elector.acceptLoss(journal, pending);
-        if (result.isOk()) {
-            history.recordLoss(journal, pending);
-            auditor.restart(pending);
-        }
-        return result;
-    }
-
     private void commit(List<Change> changes, List<AdminQueue.PendingReply> replies) {
         if (changes.isEmpty() && replies.isEmpty()) {
             return;
         }
         busy = true;
-        long version = state.version() + (changes.isEmpty() ? 0 : 1);
-        byte[] changeSet = changes.isEmpty()
-                ? lastCommitted
-                : new ChangeSet(version, state.lineage().latest().id(), changes).encode();
-        // Even an answer that changes nothing is wrong if it comes from a deposed controller.
-        var done = changes.isEmpty() ? quorum.confirmLeadership() : quorum.append(changeSet);
-        done.whenCompleteAsync(
-                (_, failure) -> {
-                    busy = false;
-                    // An earlier proposal whose outcome was unknown may have taken this version instead.
-                    boolean tookEffect =
-                            failure == null && state.version() == version && Arrays.equals(lastCommitted, changeSet);
-                    if (tookEffect) {
-                        replies.forEach(reply -> network.send(
-                                reply.node(), new AdminReply(reply.requestId(), version, reply.results())));
-                        decide();
-                    } else {
-                        decisionDue = true;
-                    }
-                },
-                thread);
+        writer.commit(changes, replies, tookEffect -> {
+            busy = false;
+            if (tookEffect) {
+                decide();
+            } else {
+                decisionDue = true;
+            }
+        });
     }
 }
