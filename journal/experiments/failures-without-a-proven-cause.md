@@ -23,7 +23,7 @@ threw, which left no trace then. It would now be logged (`BrokenReadLogTest`), a
 | A resumed controller said that its log had failed | Not seen in six pauses of 11 s, two for each of three voters. The likely cause was a watchdog that counted the pause as a stalled election, and it no longer does (`ElectionWatchdogTest`) |
 | [38 s to settle after a one-way cut](reviewing-recovery.md), and twice 37 s until ready | Fits `JoinGate`, whose hold on a follower that keeps dropping out doubles up to 30 s; the simulator shows such a wait at the sixth cut. Writes went on. An inference |
 | [No coordinator with three of seven nodes down](reviewing-partitions-that-move.md) | Expected if two of them were controllers, since the first group creates a topic. With the quorum intact the simulator serves them. An inference |
-| [6,993 changes of in-sync sets](runs-for-restarts.md) on a disk 96% full | Not explained. Every message was verified, and another machine had none |
+| [6,993 changes of in-sync sets](runs-for-restarts.md) on a disk 96% full | Fits [a disk on the edge of full](../bugs/replication/a-disk-on-the-edge-churned-in-sync-sets.md), which is fixed. An inference |
 | A stall through a cut, waits of 6.3 and 12.3 s, and a node not ready in three minutes | Not explained. That node's host was taking 2.5 of its cores |
 | [Up to 3.0 s to commit](failover-with-the-pool.md) after a cut of two nodes | Not explained, and within the 10 s that are promised |
 | Commits seconds behind, a creation of 968 ms, and stalls beside a flood | Not explained; they are matters of speed. The first was at a load average of 85 |

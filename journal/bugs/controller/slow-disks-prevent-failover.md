@@ -20,7 +20,7 @@ disks' recovery. Flushes of 400, 500, 700 and 900 ms gave pauses of 6.4, 7.9, 11
 Our first try changed nothing. A leader repeats an append that a busy follower hasn't answered, the repeat takes no time, and that was the time that we kept.
 
 The failover then took 14.7 to 18.6 s, which is a dozen flushes in a row. Two were of a folder that changes only when a snapshot arrives, and are now left out.
-SLOWRESULTS
+Writes now resume after 13.4 s with flushes of 0.9 s, after 14.6 and 16.9 s with 1.1 s, and after 26.9 s with 2 s.
 
 **Left.** The promised 10 s are still missed on such disks. If two flushes take over 5 s, each new controller resigns before its first commit.
 

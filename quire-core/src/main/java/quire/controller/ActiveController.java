@@ -1,6 +1,5 @@
 package quire.controller;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -34,8 +33,6 @@ import quire.feature.moves.protocol.MoveMessage;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.model.ToController;
-import quire.model.metadata.AdminCommand;
-import quire.model.metadata.AdminResult;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
@@ -45,7 +42,6 @@ import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Route;
 import quire.protocol.ControlMessage;
 import quire.protocol.ControlMessage.AboutJournal;
-import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
 import quire.protocol.ControlMessage.Ping;
 import quire.protocol.ControlMessage.Pong;
@@ -126,8 +122,8 @@ final class ActiveController {
         this.rescue = new CatalogRescue(state, network);
         this.voters = new VoterKeeper(state, quorum, thread, config.replaceMillis());
         this.restore = new RestoreEditor(state, floors, pool::addExactly);
-this.orders = new OperatorOrders(mover, policy, elector, history, auditor);
-this.writer = new CommitWriter(state, quorum, network, thread);
+        this.orders = new OperatorOrders(mover, policy, elector, history, auditor);
+        this.writer = new CommitWriter(state, quorum, network, thread);
         duplicates.recall(state.topology());
         this.registrar = new NodeRegistrar(clusterId, history, new VersionRules(state), detector, duplicates, network);
     }
@@ -258,7 +254,7 @@ this.writer = new CommitWriter(state, quorum, network, thread);
 
     void committed(byte[] encoded, ChangeSet set) {
         topicNames.committed(set.changes());
-writer.committed(encoded, set);
+        writer.committed(encoded, set);
     }
 
     /** Lets the messages that have already arrived join the same commit. */

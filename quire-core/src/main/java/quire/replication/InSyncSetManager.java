@@ -174,7 +174,9 @@ final class InSyncSetManager {
             wanted.addAll(spare);
         } else {
             // A disk on the edge would otherwise leave and join the set every few seconds.
-            running(spare).stream().filter(ReplicaProgress::isDiskFull).forEach(full -> gate.holdBack(full.member, tick));
+            running(spare).stream()
+                    .filter(ReplicaProgress::isDiskFull)
+                    .forEach(full -> gate.holdBack(full.member, tick));
         }
         // Without a second replica known to be alive, a smaller set would only leave fewer logs to recover from.
         boolean hasLiveFollower =

@@ -252,6 +252,18 @@ class FetchTest {
     }
 
     @Test
+    void aConsumerWithoutASessionRepeatsItsListAtABoundedRate() {
+        long startNanos = System.nanoTime();
+
+        for (int round = 0; round <= 15; round++) {
+            consumer.send(fetch(topic, new long[20_000]).setSessionEpoch(0).setMaxWaitMs(0));
+            assertThat(reply().sessionId()).isZero();
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(3));
+    }
+
+    @Test
     void aNameThatIsTooLongForATopicClosesTheConnectionRatherThanBeKept() {
         var request = fetch(topic, 0).setSessionEpoch(0);
         request.topics().getFirst().setTopic("shop." + "x".repeat(30_000));

@@ -34,8 +34,8 @@ public final class LogFolder {
         ChecksummedFile.flush(path);
         Path group = path.toAbsolutePath().resolveSibling("");
         if (flushed == null || isSnapshotArriving) {
- ChecksummedFile.flush(group);
-}
+            ChecksummedFile.flush(group);
+        }
         if (flushed == null) {
             Path voter = group.resolveSibling("");
             ChecksummedFile.flush(voter);

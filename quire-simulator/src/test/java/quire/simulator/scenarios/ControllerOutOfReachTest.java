@@ -53,7 +53,11 @@ class ControllerOutOfReachTest extends OneJournalStory {
         cluster.nodes().forEach(node -> cluster.network().cutPeerPort(controller, node));
 
         cluster.runUntil(
-                () -> !a.broker().cluster().topology().node(controller.id()).isRunning(), ofMillis(2200));
+                () -> !a.broker()
+                        .cluster()
+                        .topology()
+                        .isRunning(controller.broker().self()),
+                ofMillis(2200));
     }
 
     @Test

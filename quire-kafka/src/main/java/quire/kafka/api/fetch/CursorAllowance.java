@@ -1,5 +1,8 @@
 package quire.kafka.api.fetch;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +22,19 @@ public final class CursorAllowance {
     /** A fetch this small is served however full the allowance is, unless it is a tenant's that has plenty already. */
     private static final int MODEST_CURSORS = 1000;
 
+    /** A hundred thousand a second take about a quarter of a core. */
+    private static final long NANOS_PER_RELISTED_CURSOR = 10_000;
+
+    /** So that a short list is not held up by other tenants' long ones. */
+    private static final int MOST_TURNS_AWAITED = 50;
+
+    /** Well within clients' timeouts. */
+    private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(5);
+
     private final long total;
     private final Object2LongMap<String> byTenant = new Object2LongOpenHashMap<>();
     private long spare;
+    private long relistedNanos = System.nanoTime();
     private boolean hasWarned;
 
     CursorAllowance(long memoryBytes) {
@@ -54,6 +67,17 @@ public final class CursorAllowance {
             take(tenant, cursors);
         }
         return granted;
+    }
+
+    /**
+     * For how many milliseconds a client must wait before it lists again so many cursors that weren't kept. All such clients take turns, or
+     * their lists would take all of the node's cores.
+     */
+    synchronized long reserveRelisting(int cursors, long nowNanos) {
+        long ownNanos = cursors * NANOS_PER_RELISTED_CURSOR;
+        long waitNanos = Math.min(Math.max(0, relistedNanos - nowNanos) + ownNanos, LONGEST_WAIT_NANOS);
+        relistedNanos = nowNanos + waitNanos;
+        return NANOSECONDS.toMillis(Math.min(waitNanos, MOST_TURNS_AWAITED * ownNanos));
     }
 
     public synchronized void giveBack(@Nullable String tenant, int cursors) {

@@ -349,7 +349,7 @@ final class DelayedFetch implements Runnable {
             draft.harvest.close();
             draft.close();
         }
-        session.pollEnded(keepCursors);
+        session.pollEnded(exchange, keepCursors);
     }
 
     private void setDeadline(int millis) {

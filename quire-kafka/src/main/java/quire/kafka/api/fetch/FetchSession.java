@@ -19,6 +19,7 @@ import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.LongPollTimers;
 import quire.kafka.quota.ConnectionAllowance;
 
 /**
@@ -295,9 +296,16 @@ final class FetchSession implements Endpoint {
         }
     }
 
-    void pollEnded(boolean keepCursors) {
+    void pollEnded(InFlightRequest exchange, boolean keepCursors) {
         poll = null;
         if (!keepCursors) {
+            // Its next request waits in its socket, where it takes none of the node's memory.
+            exchange.holdOthersBack();
+            exchange.loop()
+                    .alarms()
+                    .set(
+                            new LongPollTimers.Alarm(exchange::letOthersStart),
+                            allowance.reserveRelisting(cursors.size(), System.nanoTime()));
             clear();
         }
     }

@@ -2,6 +2,7 @@ package quire.kafka.api.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CursorAllowanceTest {
@@ -30,5 +31,16 @@ class CursorAllowanceTest {
         assertThat(allowance.borrow("acme", CURSORS / 6)).isTrue();
         allowance.giveBack("mallory", held);
         assertThat(allowance.tryOverdraw("mallory", CURSORS / 2)).isTrue();
+    }
+
+    @Test
+    void clientsWhoseCursorsAreNotKeptTakeTurnsAtListingThemAgain() {
+        long nowNanos = System.nanoTime();
+
+        assertThat(LongStream.generate(() -> allowance.reserveRelisting(150_000, nowNanos))
+                        .limit(5))
+                .containsExactly(1500L, 3000L, 4500L, 5000L, 5000L);
+        assertThat(allowance.reserveRelisting(20, nowNanos)).isEqualTo(10);
+        assertThat(allowance.reserveRelisting(1000, nowNanos + 5_000_000_000L)).isEqualTo(10);
     }
 }
