@@ -1,5 +1,5 @@
 # A late EndTxn ended an older client's next transaction
-<!-- index: Producers | its connection's age gives it away, and most late writes too -->
+<!-- index: Producers | its connection's age gives it away, and some late writes too -->
 
 **Found by** the design of transactions, and listed as a known issue. Kafka does the same.
 
@@ -9,6 +9,7 @@
 
 **After a change of coordinator.** The repeat may have gone to another node. So a node notes the transactions that are open when it stops coordinating. If it finds a later one open on its return, it takes an EndTxn only on
 a connection that is newer than that, or has added partitions since. Closing every connection that is older than the leadership would be simpler. But kafkajs never repeats an EndTxn, so each hand-back would have failed a commit.
+The narrower rule still failed 7 commits of twelve busy kafkajs producers in an independent test of maintenance. So it now spares clients that use kafkajs's version of EndTxn and don't name their software.
 
 **Late writes.** A client that gives a write up, and aborts without a new epoch, can find it in its next transaction. Only a connection from before the abort can carry it (`LateWrites`).
 
@@ -16,9 +17,10 @@ a connection that is newer than that, or has added partitions since. Closing eve
 |---|---|
 | Close every such connection at its next write | Complete, but each ordinary abort would cost a reconnection, and kafkajs reorders overlapping sends when it retries |
 | Fail a transaction that has batches from an old and a new connection | An ordinary broken connection would be fatal to clients that never give up a write |
-| **Close it if the producer has written on a newer one, or none of the aborted transaction's batches had come** | Chosen. A client whose writes all arrived notices nothing |
+| Close it if none of the aborted transaction's batches had come | Built, and undone. A batch that was refused as too large looks the same. In an independent test, kafkajs's retries then lost 4 and repeated 21 of 588 committed messages |
+| **Close it if the producer has written on a newer one** | Chosen. Nobody waits on such a connection |
 
-**Left.** A late write passes if an earlier one of its transaction had arrived, and it comes ahead of the next transaction's own, or to a node that didn't hear of the abort. Byte for byte, and by its connection, it is then an ordinary
+**Left.** A late write passes if it comes ahead of the next transaction's own, or to a node that didn't hear of the abort. Byte for byte, and by its connection, it is then an ordinary
 first write. kafkajs is safe from the first case: it takes the sequence back, so its own write is refused.
 
-**Tests.** `TransactionTest.aLateCopyOf…` and `aLateWrite…`. `aLateWriteDoesNotOpenTheNextTransaction…` shows what is left, and is expected to fail.
+**Tests.** In `TransactionTest`: `aLateCopyOf…`, `aCoordinatorThatWasAway…`, `aLateWriteDoesNotFollow…` and `anOlderClientKeepsItsConnection…`. The other two `aLateWrite…` show what is left, and are expected to fail.

@@ -165,6 +165,20 @@ class TransactionalOffsetsTest {
     }
 
     @Test
+    void aNodeThatIsCutOffSendsItsProducersAway() {
+        groups.commit(5);
+        broker.transactions.enlisted =
+                CompletableFuture.completedFuture(new Enlisted(0, Ruling.NOT_COORDINATOR, 0, 0, Decision.NONE));
+        assertThat(trySend(GROUP, 1, 9).exceptionally(Errors::forException).join())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        broker.confirmed = CompletableFuture.completedFuture(false);
+
+        assertThat(trySend(GROUP, 1, 9).exceptionally(Errors::forException).join())
+                .isEqualTo(Errors.NOT_COORDINATOR);
+    }
+
+    @Test
     void aPermitFromBeforeTheShardWasLoadedIsRefused() {
         groups.commit(5);
         CompletableFuture<Enlisted> late = new CompletableFuture<>();

@@ -44,8 +44,7 @@ public final class ScriptedTransactions implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> end(
-            ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos) {
+    public CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch, Origin origin) {
         return CompletableFuture.completedFuture(answer);
     }
 

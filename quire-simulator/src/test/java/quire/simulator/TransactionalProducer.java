@@ -103,7 +103,10 @@ public final class TransactionalProducer {
         // Under the older protocol, an echo would end the next transaction, on Kafka too.
         boolean endsEpoch = protocol == Protocol.KIP_890;
         return askCoordinator(
-                (desk, connectedNanos) -> desk.end(asker, commits, endsEpoch, connectedNanos), endsEpoch, row -> {
+                (desk, connectedNanos) ->
+                        desk.end(asker, commits, endsEpoch, new TransactionDesk.Origin(connectedNanos, true)),
+                endsEpoch,
+                row -> {
                     ending.onEndConfirmed(commits);
                     goOnWith(row);
                 });

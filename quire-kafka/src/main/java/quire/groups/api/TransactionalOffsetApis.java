@@ -16,6 +16,7 @@ import quire.feature.transactions.protocol.ProducerSession;
 import quire.feature.transactions.protocol.Ruling;
 import quire.groups.coordinator.CommitPermit;
 import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.Futures;
 import quire.groups.coordinator.Shards;
 import quire.groups.coordinator.TransactionalCommits;
 import quire.kafka.RequestContext;
@@ -86,8 +87,9 @@ public record TransactionalOffsetApis(Broker broker, Coordinator coordinator, Of
                 .thenComposeAsync(
                         enlisted -> {
                             if (enlisted.ruling() != Ruling.GRANTED) {
-                                throw TransactionErrors.ofOffsetCommit(enlisted.ruling(), context)
-                                        .exception();
+                                return refuse(
+                                        request.groupId(),
+                                        TransactionErrors.ofOffsetCommit(enlisted.ruling(), context));
                             }
                             var permit = new CommitPermit(producer, enlisted.serial(), askedNanos);
                             return commits.commit(
@@ -97,6 +99,15 @@ public record TransactionalOffsetApis(Broker broker, Coordinator coordinator, Of
                         },
                         context.executor())
                 .thenApplyAsync(TransactionalCommits::asTransactional, context.executor());
+    }
+
+    /** A node that is cut off reaches no transaction's coordinator, and clients would ask it again for as long as that lasts. */
+    private <T> CompletableFuture<T> refuse(String groupId, Errors error) {
+        return error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                ? coordinator
+                        .mayBeDeposed(groupId)
+                        .thenCompose(deposed -> Futures.refuse(deposed ? Errors.NOT_COORDINATOR : error))
+                : Futures.refuse(error);
     }
 
     private long shardIdOf(String groupId) {

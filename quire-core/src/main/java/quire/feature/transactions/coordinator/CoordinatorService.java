@@ -115,12 +115,11 @@ public final class CoordinatorService implements TransactionDesk {
     }
 
     @Override
-    public CompletableFuture<Answer> end(
-            ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos) {
+    public CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch, Origin origin) {
         return serve(producer.transactionalId(), (rules, row) -> {
             if (!endsEpoch && row != null && row.grant().isHeldBy(producer)) {
-                if (!connections.mayBeLate(row, connectedNanos, rules.facts().coordinatesSinceNanos())) {
-                    connections.noteUse(producer.producerId(), connectedNanos);
+                if (!connections.mayBeLate(row, origin, rules.facts().coordinatesSinceNanos())) {
+                    connections.noteUse(producer.producerId(), origin.connectedNanos());
                 } else if (row.isOpen()) {
                     return new NextStep.Rule(Ruling.OVERTAKEN);
                 }

@@ -32,11 +32,11 @@ final class EndingConnections {
     }
 
     /** @param coordinatesSinceNanos without a break */
-    boolean mayBeLate(TransactionRow row, long openedNanos, long coordinatesSinceNanos) {
+    boolean mayBeLate(TransactionRow row, TransactionDesk.Origin origin, long coordinatesSinceNanos) {
         long producerId = row.grant().producerId();
         boolean hasEndedElsewhere = leftOpen.getOrDefault(producerId, row.serial()) != row.serial();
-        return hasUsedNewerThan(producerId, openedNanos)
-                || (hasEndedElsewhere && openedNanos - coordinatesSinceNanos < 0);
+        return hasUsedNewerThan(producerId, origin.connectedNanos())
+                || (origin.repeats() && hasEndedElsewhere && origin.connectedNanos() - coordinatesSinceNanos < 0);
     }
 
     private boolean hasUsedNewerThan(long producerId, long openedNanos) {

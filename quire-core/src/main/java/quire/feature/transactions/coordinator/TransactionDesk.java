@@ -26,6 +26,14 @@ public interface TransactionDesk extends NodeService {
         }
     }
 
+    /**
+     * Where an EndTxn comes from.
+     *
+     * @param connectedNanos when its connection was opened
+     * @param repeats false if its client may be kafkajs, which never sends one twice, and can't go on if it gets no answer
+     */
+    record Origin(long connectedNanos, boolean repeats) {}
+
     /** Keeps the offsets that transactions commit. */
     interface OffsetHost {
         /** Gives true once the shard has carried the decision out for good. It must not block, and may complete on any thread. */
@@ -47,9 +55,8 @@ public interface TransactionDesk extends NodeService {
 
     /**
      * @param endsEpoch true under KIP-890, where the producer goes on with the id and epoch of the answer's grant
-     * @param connectedNanos when the request's connection was opened
      */
-    CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch, long connectedNanos);
+    CompletableFuture<Answer> end(ProducerSession producer, boolean commits, boolean endsEpoch, Origin origin);
 
     CompletableFuture<Answer> describe(String transactionalId);
 

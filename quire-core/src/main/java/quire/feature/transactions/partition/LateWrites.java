@@ -8,14 +8,9 @@ import quire.feature.transactions.protocol.ProducerSession;
 
 /**
  * Tells by its connection whether a write may be left over from an aborted transaction. Under the older protocol it would join its
- * producer's next one, if that has the same epoch. Only a connection from before the abort can carry such a write. It is doubted if:
- *
- * <ul>
- *   <li>the producer has written to the partition on a newer one since; or
- *   <li>the aborted transaction had added the partition, but none of its batches had come.
- * </ul>
- *
- * <p>So a client whose writes have all arrived keeps its connection through an abort.
+ * producer's next one, if that has the same epoch. Only a connection from before the abort can carry such a write. It is doubted once the
+ * producer has written to the partition on a newer one. Closing it any sooner could hit a live connection, and kafkajs loses and repeats
+ * messages when it retries.
  */
 public final class LateWrites {
     /** About 4 MiB. */
@@ -27,7 +22,7 @@ public final class LateWrites {
         long serial = Long.MIN_VALUE;
         long nanos;
 
-        /** Connections that were opened before this may have been given up. Null if nothing says so. */
+        /** When the newest connection was opened that has carried a write since the first abort, if any has. */
         @Nullable
         Long currentFromNanos;
 
@@ -38,8 +33,7 @@ public final class LateWrites {
 
     private final SequencedMap<Writer, LastAbort> oldestFirst = new LinkedHashMap<>();
 
-    /** @param hasBegun whether the transaction is open in the partition */
-    void noteAbort(long partitionId, Decision abort, boolean hasBegun, long nowNanos) {
+    void noteAbort(long partitionId, Decision abort, long nowNanos) {
         var writer = new Writer(partitionId, abort.producerId(), abort.markerEpoch());
         LastAbort last = oldestFirst.getOrDefault(writer, new LastAbort());
         if (abort.serial() <= last.serial) {
@@ -47,9 +41,7 @@ public final class LateWrites {
         }
         last.serial = abort.serial();
         last.nanos = nowNanos;
-        if (!hasBegun) {
-            last.currentFromNanos = nowNanos;
-        }
+
         oldestFirst.putLast(writer, last);
         if (oldestFirst.size() > MAX_WRITERS) {
             oldestFirst.pollFirstEntry();

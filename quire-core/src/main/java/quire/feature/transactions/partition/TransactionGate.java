@@ -170,14 +170,9 @@ public final class TransactionGate {
         }
     }
 
-    /** Before its markers are appended to these partitions. */
     void fence(Decision decision, List<Route> routes) {
         if (!decision.commits()) {
-            routes.forEach(route -> lateWrites.noteAbort(
-                    route.partitionId(),
-                    decision,
-                    hasOpen(route.pieceId(), decision.producerId()),
-                    node.elapsedNanos()));
+            routes.forEach(route -> lateWrites.noteAbort(route.partitionId(), decision, node.elapsedNanos()));
         }
         for (Question question : askedByProducer.getOrDefault(decision.producerId(), List.of())) {
             question.fencedSerial = Math.max(question.fencedSerial, decision.serial());
