@@ -116,6 +116,11 @@ final class NodeCommand implements Callable<Integer> {
         if (StopSignal.hasCome()) {
             return 0;
         }
+        if (node.needsOnlyANewStart()) {
+            logger.warn("A read error has passed, and nothing is lost. The node is starting again");
+            // Its disk has been marked already.
+            ProcessRestart.without("--restored");
+        }
         throw new CommandFailure(reason);
     }
 }

@@ -19,6 +19,9 @@ public interface Store {
      */
     List<String> withheldFor();
 
+    /** Whether that is why it has failed. Any thread may ask. */
+    boolean hasBecomeReadable();
+
     /**
      * Says that other replicas have all that it can't read, so that it may go on as a disk that has lost something. That holds for a
      * second at most, so repeat it for as long as it is true.

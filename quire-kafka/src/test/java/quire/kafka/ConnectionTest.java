@@ -189,6 +189,16 @@ class ConnectionTest {
     }
 
     @Test
+    void aWriteWhoseLaterStepFailsClosesItsConnectionInsteadOfHanging() {
+        node.broker.synced = CompletableFuture.failedFuture(new ArithmeticException());
+        RawClient client = connect();
+
+        send(client, "shop.unknown", 0, batch("lost"));
+
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
     void aBareLengthReservesNoMemory() {
         for (int i = 0; i < 20; i++) {
             connect().write(prefix(30 << 20, ApiKeys.PRODUCE.id, 9).array());

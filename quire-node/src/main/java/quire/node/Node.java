@@ -197,6 +197,11 @@ public final class Node implements NodeView {
         return fuse.await();
     }
 
+    /** Whether its failure was only that a read error has passed, so that a new start finds everything. */
+    public boolean needsOnlyANewStart() {
+        return host.store().hasBecomeReadable();
+    }
+
     /** Passes on its leaderships first, as far as there is anybody to take them. */
     public void stop() {
         // Here too, since no journal may be left at the end if the whole cluster is stopping.

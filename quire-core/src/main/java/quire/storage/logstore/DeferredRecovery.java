@@ -20,6 +20,7 @@ final class DeferredRecovery {
     private TaskRunner.@Nullable DiskTask opening;
     private boolean mayGiveUp;
     private boolean isTrying;
+    private volatile boolean hasBecomeReadable;
     private int tries;
     private long tryAtMillis = Long.MIN_VALUE;
 
@@ -39,6 +40,8 @@ final class DeferredRecovery {
     boolean isWithheld() {
         return opening != null;
     }
+
+    boolean hasBecomeReadable() { return hasBecomeReadable; }
 
     List<String> reasons() {
         return opening == null
@@ -64,6 +67,7 @@ final class DeferredRecovery {
         mayGiveUp = false;
         tasks.inBackground(() -> {
             if (unreadable.haveErrorsPassed()) {
+hasBecomeReadable = true;
                 throw new IOException(unreadable + " could not be read at the start, but now can, and nothing is lost");
             }
             if (isLastTry) {

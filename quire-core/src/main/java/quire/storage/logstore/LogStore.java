@@ -106,6 +106,9 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public boolean hasBecomeReadable() { return withholding.hasBecomeReadable(); }
+
+    @Override
     public void giveUpUnreadable() {
         withholding.allowGivingUp();
     }

@@ -15,14 +15,10 @@ public enum ClientProfile {
     OTHER;
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
-    private static final int KAFKAJS_GREETING_VERSION = 2;
+    static final int KAFKAJS_GREETING_VERSION = 2;
     private static final int SARAMA_TIMEOUT_MILLIS = 10_000;
     private static final int LAST_INIT_OF_OLD_SARAMA = 1;
 
-    /** A binding gives its own version first, as in {@code 2.14.0-rdkafka-2.14.1}. */
-    private static final Pattern LIBRDKAFKA_VERSION = Pattern.compile("(?:.*rdkafka-)?(\\d{1,3})\\.(\\d{1,3})");
-
-    private static final int FIRST_LIBRDKAFKA_SEEN_TO_LEAVE = 2_014;
     private static final long KAFKAJS_ORIGINAL_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long KAFKAJS_GAP_NANOS = Duration.ofMinutes(2).toNanos();
 
@@ -57,17 +53,6 @@ public enum ClientProfile {
      */
     public static short firstEpoch(InitProducerIdRequestData request, short version) {
         return (short) (version <= LAST_INIT_OF_OLD_SARAMA && request.transactionTimeoutMs() == 0 ? 1 : 0);
-    }
-
-    /** Whether a consumer is known to go back to the leader when its follower dies. kafkajs and librdkafka 2.0 wait for five minutes. */
-    public static boolean leavesADeadFollower(InFlightRequest request) {
-        if (!request.isFromLibrdkafka()) {
-            return request.isFromJava();
-        }
-        Matcher version = LIBRDKAFKA_VERSION.matcher(request.softwareVersion());
-        return version.lookingAt()
-                && 1000 * Integer.parseInt(version.group(1)) + Integer.parseInt(version.group(2))
-                        >= FIRST_LIBRDKAFKA_SEEN_TO_LEAVE;
     }
 
     /** Only Java's client and librdkafka are known to keep a batch's timestamps for its retries. */

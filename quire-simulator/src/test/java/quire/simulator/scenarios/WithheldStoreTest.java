@@ -75,25 +75,6 @@ class WithheldStoreTest {
     }
 
     @Test
-    @ExpectedToFail("The engine was built on what could be read, so only a new process can take in the rest")
-    void aNodeWhoseReadErrorPassesGoesOnWithoutBeingStartedAgain() {
-        SimulatedCluster cluster = SimulatedCluster.withNodes(3).start();
-        SimulatedPartition orders = cluster.createPartition("orders");
-        SimulatedNode struck = orders.followers().getFirst();
-        cluster.runFor(ofSeconds(6));
-        orders.produce("precious").awaitAcknowledged();
-        struck.kill();
-        struck.damageDisk(disk -> disk.breakSectorHolding("precious"));
-        struck.start();
-        cluster.runFor(ofSeconds(2));
-
-        struck.failReadsAt(-1);
-        cluster.runFor(ofSeconds(10));
-
-        assertThat(struck.lastWords()).doesNotContain("but now can");
-    }
-
-    @Test
     @ExpectedToFail("One log elects nobody, and neither node gives up its sector until somebody leads")
     void twoNodesReturnByThemselvesFromAnOutageThoughTheirSectorsStayUnreadable() {
         SimulatedCluster cluster = SimulatedCluster.withNodes(6).start();

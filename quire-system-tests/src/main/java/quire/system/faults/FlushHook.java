@@ -50,7 +50,11 @@ final class FlushHook {
     }
 
     void failReads(NodeProcess node) throws IOException {
-        Files.writeString(readOrders(node.id()), "");
+        failReads(node, "");
+    }
+
+    void failReads(NodeProcess node, String partOfPath) throws IOException {
+        Files.writeString(readOrders(node.id()), partOfPath);
     }
 
     void restore(NodeProcess node) throws IOException {

@@ -1,7 +1,7 @@
 // Preloaded into a node. While the file named by FLUSH_HOOK_FILE holds a number, each flush is delayed by that many
 // milliseconds, or fails with EIO if it is negative. Removing the file releases the flushes that are waiting.
 // A second number is the disk's bytes a second, by which each flush is delayed for what its file has been given.
-// While the file named by READ_HOOK_FILE exists, positioned reads from the node's store fail with EIO.
+// While the file named by READ_HOOK_FILE exists, positioned reads from the node's store fail with EIO, if their path contains its text.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -49,9 +49,14 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t positi
 }
 
 static int is_in_store(int descriptor) {
-  char link[64], path[4096] = {0};
+  char link[64], path[4096] = {0}, part[64] = {0};
+  FILE *orders = fopen(getenv("READ_HOOK_FILE"), "r");
+  if (orders != NULL) {
+    fread(part, 1, sizeof part - 1, orders);
+    fclose(orders);
+  }
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/store/") != NULL;
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/store/") != NULL && strstr(path, part) != NULL;
 }
 
 ssize_t pread64(int descriptor, void *into, size_t count, off64_t position) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.acl.LoginRights;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
-import quire.kafka.compat.ClientProfile;
+import quire.kafka.compat.ConsumerProfile;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.LongPollTimers;
@@ -115,7 +115,7 @@ final class FetchSession implements Endpoint {
                             .anyMatch(node -> node.rack().equals(rack));
             replicas = isKnown
                     ? new ReplicaChoice(
-                            rack, ClientProfile.leavesADeadFollower(exchange), directory.broker(), System::nanoTime)
+                            rack, ConsumerProfile.leavesADeadFollower(exchange), directory.broker(), System::nanoTime)
                     : null;
         }
     }

@@ -109,7 +109,7 @@ final class ProduceCall {
         if (exchange.isAbandoned() && (wantsReply || exchange.allowance().workDebtMillis(ApiKeys.PRODUCE) > 0)) {
             exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
         } else if (checks.takeTurn(System.nanoTime())) {
-            exchange.loop().execute(this::awaitDebts);
+            exchange.loop().execute(exchange.guarded(this::awaitDebts));
         } else {
             exchange.inspect(this::validateBesideLoop);
         }
@@ -146,7 +146,7 @@ final class ProduceCall {
             locateNow();
         } else {
             holdOthersBack();
-            verdict.thenRunAsync(this::locateNow, exchange.loop());
+            exchange.giveUpIfFails(verdict.thenRunAsync(this::locateNow, exchange.loop()));
         }
     }
 
@@ -220,7 +220,7 @@ final class ProduceCall {
             holdOthersBack();
             exchange.inspect(() -> {
                 exchange.allowance().chargeInflation(write.recompress(batch.array(), codec, rules), batch.length());
-                exchange.loop().execute(() -> appendAll(synced));
+                exchange.loop().execute(exchange.guarded(() -> appendAll(synced)));
             });
             return false;
         } else {
@@ -236,7 +236,7 @@ final class ProduceCall {
 
     private void awaitSync() {
         holdOthersBack();
-        directory.sync().thenAcceptAsync(this::appendAll, exchange.loop());
+        exchange.giveUpIfFails(directory.sync().thenAcceptAsync(this::appendAll, exchange.loop()));
     }
 
     private void append(PartitionWrite write, BatchBytes batch, Topic topic, BatchRules rules) {
@@ -354,7 +354,7 @@ final class ProduceCall {
     /** On any thread. */
     void appendEnded() {
         if (unfinished.decrementAndGet() == 0) {
-            exchange.loop().execute(this::answer);
+            exchange.loop().execute(exchange.guarded(this::answer));
         }
     }
 
