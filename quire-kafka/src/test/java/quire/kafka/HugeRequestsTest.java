@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.write;
@@ -45,7 +46,26 @@ class HugeRequestsTest {
         }
     }
 
-    private static CompletableFuture<Set<Errors>> write(RawClient client, Topic topic) {
+    @Test
+    void aSteadySenderKeepsItsTurnWhileAnotherWaits() throws Exception {
+        try (var node = new SecureServer(); RawClient acme = node.connectAs("acme"); RawClient mallory = node.connectAs("mallory")) {
+            byte[] frame = acme.frame(request(node.broker.createTopic("acme.wide", PARTITIONS)), 9);
+            int step = frame.length / 60;
+            acme.write(Arrays.copyOf(frame, step));
+            TestServer.await("the first has the turn", () -> node.server.stats().heldRequestBytes() > frame.length);
+            var second = write(mallory, node.broker.createTopic("mallory.wide", PARTITIONS));
+
+            for (int at = step; at < frame.length; at += step) {
+                Thread.sleep(100);
+                acme.write(Arrays.copyOfRange(frame, at, Math.min(frame.length, at + step)));
+            }
+
+            assertThat(SecureServer.errorsIn(acme.receive(ProduceResponseData.class))).isEmpty();
+            assertThat(second).succeedsWithin(TestServer.PATIENCE).isEqualTo(Set.of());
+        }
+    }
+
+    private static ProduceRequestData request(Topic topic) {
         MemoryRecords large = batch("x".repeat(900_000));
         var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
         request.topicData()
@@ -56,9 +76,13 @@ class HugeRequestsTest {
                                         .setIndex(index)
                                         .setRecords(large))
                                 .toList()));
+return request;
+}
+
+    private static CompletableFuture<Set<Errors>> write(RawClient client, Topic topic) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    client.send(request, 9);
+                    client.send(request(topic), 9);
                     return SecureServer.errorsIn(client.receive(ProduceResponseData.class));
                 },
                 Thread::startVirtualThread);

@@ -1,5 +1,6 @@
 package quire.kafka.compat;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.requests.FetchMetadata;

@@ -110,6 +110,21 @@ class RacingWritersTest {
                 .hasSize(LIMIT / (textBytes + OVERHEAD_BYTES));
     }
 
+    /** A node's slice is about 5,200 bytes. */
+    @ParameterizedTest
+    @ValueSource(ints = {8000, 9500, 15_000, 17_000})
+    void oneOfSeveralEqualBatchesOfAFewSlicesGetsTheLastRoom(int textBytes) {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(3).start();
+        List<SimulatedPartition> partitions = onePerLeader(limitedTopic(cluster, 12));
+        partitions.getFirst().produce("x".repeat(LIMIT - textBytes - 1000)).awaitAcknowledged();
+        cluster.runFor(ofSeconds(3));
+
+        List<Attempt> racing = partitions.stream().map(partition -> partition.produce("x".repeat(textBytes))).toList();
+        cluster.runFor(ofMillis(1900));
+
+        assertThat(racing).anyMatch(Attempt::wasAcknowledged);
+    }
+
     /** All of it fits, but the stream needs many counts. Either journal may be the one that is served first. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

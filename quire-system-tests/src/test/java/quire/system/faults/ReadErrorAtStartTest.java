@@ -31,8 +31,8 @@ class ReadErrorAtStartTest {
             hook.restore(struck);
 
             struck.awaitReady();
-            assertThat(struck.data().resolve("store")).isDirectoryNotContaining("glob:**/damaged-*");
-            assertThat(cluster.quire("consume", "orders", "--from-beginning", "--until-end").checked()).contains("precious");
+            assertThat(struck.data().resolve("store")).isDirectoryNotContaining("glob:**/set-aside-*");
+            assertThat(cluster.quire("consume", "orders", "--until-end").checked()).contains("precious");
         }
     }
 }

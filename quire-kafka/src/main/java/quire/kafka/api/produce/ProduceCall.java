@@ -158,7 +158,7 @@ final class ProduceCall {
     private void appendAll(@Nullable Boolean synced) {
         if (session.awaitForwarders(writes, exchange) instanceof CompletableFuture<Void> forwarded) {
             holdOthersBack();
-            var _ = forwarded.thenRun(() -> appendAll(synced));
+            exchange.giveUpIfFails(forwarded.thenRun(() -> appendAll(synced)));
             return;
         }
         for (PartitionWrite write : writes) {
