@@ -10,7 +10,8 @@ A default kafkajs `send` of 360 valid messages of 100 KB failed with `ECONNRESET
 Kafka closes too, but by default only above 100 MiB.
 
 **Fix.** The limit is Kafka's, or an eighth of the heap if that is less. Each event loop may hold two requests beyond its memory, so raising the limit alone would have let
-eight of 100 MiB in. `HugeRequests` lets a node hold one request over 32 MiB at a time, in the order of asking. A tenant that holds the turn while another waits has 3 s to finish sending.
+eight of 100 MiB in. `HugeRequests` lets a node hold one request over 32 MiB at a time, in the order of asking. A tenant that holds the turn while another waits must send half a MiB a second.
+At first it had 3 s to finish. An independent test of the fix then had two tenants on a link of 30 Mbit/s cut each other off until both timed out.
 
 **Considered.** Cutting a frame into one request for each partition as it arrives needs no memory, and no limit. But the answers must be kept and merged, which takes memory that nobody is charged for,
 and a frame that turns out to be malformed has been stored in part.

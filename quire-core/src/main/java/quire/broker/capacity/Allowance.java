@@ -81,7 +81,8 @@ final class Allowance {
         left += Math.clamp(room + slice - left, 0, claimed);
         left = left < needed ? Math.min(left, slice) : left;
         roomInTurn = room + declaredLater + slice;
-        claimed = left < needed && needed <= roomInTurn ? needed - left : 0;
+        // With the slice, it declares just its batch's size, so that all nodes agree on the turns.
+        claimed = left < needed && needed <= roomInTurn ? slice + needed - left : 0;
         claimLapsesTick = tick + LIFE_TICKS;
         grantedTick = tick;
     }

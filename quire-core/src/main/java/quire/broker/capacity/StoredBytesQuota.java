@@ -199,9 +199,13 @@ public final class StoredBytesQuota {
         });
     }
 
-    /** A much larger batch goes first, or small ones that keep coming would never leave it room. */
+    /** A batch of a larger power of four goes first, or small ones that keep coming would never leave it room. */
     private boolean isTurnLater(int node, long declared, int ownBytes) {
-        return node > self ? declared <= 2L * ownBytes : 2 * declared < ownBytes;
+        return sizeClass(declared) == sizeClass(ownBytes) ? node > self : declared < ownBytes;
+    }
+
+    private static int sizeClass(long bytes) {
+        return Long.numberOfLeadingZeros(bytes) / 2;
     }
 
     public void tick() {

@@ -45,6 +45,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** A client that sends a request, or reads a reply, more slowly than this is stalling. */
     private static final int LEAST_BYTES_PER_SECOND = 4096;
 
+    /** How many times as fast a huge request must come while others wait for its turn. */
+    private static final int HUGE_REQUEST_HASTE = 128;
+
     /** A quota may be raised while its debt is being paid. */
     static final int RECHECK_QUOTA_MILLIS = 1000;
 
@@ -158,7 +161,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (inbox.size() == 0) {
             waitingSinceSeconds = loop.seconds();
         } else if (!intake.holdsOverdraftThatOthersAwait()) {
-            credit(bytes.readableBytes());
+            credit(bytes.readableBytes() / (intake.holdsTurnThatOthersAwait() ? HUGE_REQUEST_HASTE : 1));
         }
         inbox.add(bytes);
         startRequests();

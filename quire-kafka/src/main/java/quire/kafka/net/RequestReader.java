@@ -128,6 +128,8 @@ final class RequestReader {
         return memory != null && memory.keepsOverdraftsWaiting();
     }
 
+    boolean holdsTurnThatOthersAwait() { return memory != null && memory.keepsHugeOnesWaiting(); }
+
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
     void start(ApiChannel lane, ResponseQueue outbox) {
         connection.visitor.beforeRequest();
