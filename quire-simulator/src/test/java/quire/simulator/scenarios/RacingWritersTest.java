@@ -110,13 +110,13 @@ class RacingWritersTest {
                 .hasSize(LIMIT / (textBytes + OVERHEAD_BYTES));
     }
 
-    /** A node's slice is about 5,200 bytes. */
+    /** A node's slice is about 1,700 bytes. */
     @ParameterizedTest
-    @ValueSource(ints = {8000, 9500, 15_000, 17_000})
+    @ValueSource(ints = {2500, 3300, 5000})
     void oneOfSeveralEqualBatchesOfAFewSlicesGetsTheLastRoom(int textBytes) {
-        SimulatedCluster cluster = SimulatedCluster.withNodes(3).start();
-        List<SimulatedPartition> partitions = onePerLeader(limitedTopic(cluster, 12));
-        partitions.getFirst().produce("x".repeat(LIMIT - textBytes - 1000)).awaitAcknowledged();
+        SimulatedCluster cluster = SimulatedCluster.withNodes(9).start();
+        List<SimulatedPartition> partitions = onePerLeader(limitedTopic(cluster, 36));
+        partitions.removeFirst().produce("x".repeat(LIMIT - textBytes - 1000)).awaitAcknowledged();
         cluster.runFor(ofSeconds(3));
 
         List<Attempt> racing = partitions.stream().map(partition -> partition.produce("x".repeat(textBytes))).toList();
