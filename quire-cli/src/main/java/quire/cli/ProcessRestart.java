@@ -28,14 +28,20 @@ final class ProcessRestart {
         if (!Files.isDirectory(SELF)) {
             return;
         }
-        List<String> words = Stream.of(Files.readString(SELF.resolve("cmdline")).split("\0")).filter(word -> !word.equals(option)).toList();
-        try (Arena arena = Arena.ofConfined(); Stream<Path> open = Files.list(SELF.resolve("fd"))) {
+        List<String> words = Stream.of(Files.readString(SELF.resolve("cmdline")).split("\0"))
+                .filter(word -> !word.equals(option))
+                .toList();
+        try (Arena arena = Arena.ofConfined();
+                Stream<Path> open = Files.list(SELF.resolve("fd"))) {
             MemorySegment arguments = arena.allocate(ADDRESS, words.size() + 1);
             for (int i = 0; i < words.size(); i++) {
                 arguments.setAtIndex(ADDRESS, i, arena.allocateFrom(words.get(i)));
             }
             MethodHandle execute = function("execv", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
-            MethodHandle control = function("fcntl", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT), Linker.Option.firstVariadicArg(2));
+            MethodHandle control = function(
+                    "fcntl",
+                    FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT),
+                    Linker.Option.firstVariadicArg(2));
             // The JVM's ports and locks would otherwise outlive it.
             for (Path file : open.toList()) {
                 int descriptor = Integer.parseInt(file.getFileName().toString());
@@ -43,7 +49,10 @@ final class ProcessRestart {
                     control.invokeExact(descriptor, F_SETFD, FD_CLOEXEC);
                 }
             }
-            execute.invokeExact(arena.allocateFrom(Files.readSymbolicLink(SELF.resolve("exe")).toString()), arguments);
+            execute.invokeExact(
+                    arena.allocateFrom(
+                            Files.readSymbolicLink(SELF.resolve("exe")).toString()),
+                    arguments);
         } catch (Throwable e) {
             throw new IOException("can't start the node again by itself: " + e, e);
         }

@@ -1,10 +1,10 @@
 package quire.kafka;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.write;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,9 @@ class HugeRequestsTest {
 
     @Test
     void aSteadySenderKeepsItsTurnWhileAnotherWaits() throws Exception {
-        try (var node = new SecureServer(); RawClient acme = node.connectAs("acme"); RawClient mallory = node.connectAs("mallory")) {
+        try (var node = new SecureServer();
+                RawClient acme = node.connectAs("acme");
+                RawClient mallory = node.connectAs("mallory")) {
             byte[] frame = acme.frame(request(node.broker.createTopic("acme.wide", PARTITIONS)), 9);
             int step = frame.length / 60;
             acme.write(Arrays.copyOf(frame, step));
@@ -60,7 +62,8 @@ class HugeRequestsTest {
                 acme.write(Arrays.copyOfRange(frame, at, Math.min(frame.length, at + step)));
             }
 
-            assertThat(SecureServer.errorsIn(acme.receive(ProduceResponseData.class))).isEmpty();
+            assertThat(SecureServer.errorsIn(acme.receive(ProduceResponseData.class)))
+                    .isEmpty();
             assertThat(second).succeedsWithin(TestServer.PATIENCE).isEqualTo(Set.of());
         }
     }
@@ -76,8 +79,8 @@ class HugeRequestsTest {
                                         .setIndex(index)
                                         .setRecords(large))
                                 .toList()));
-return request;
-}
+        return request;
+    }
 
     private static CompletableFuture<Set<Errors>> write(RawClient client, Topic topic) {
         return CompletableFuture.supplyAsync(

@@ -177,7 +177,9 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public boolean hasBecomeReadable() { return store.hasBecomeReadable(); }
+    public boolean hasBecomeReadable() {
+        return store.hasBecomeReadable();
+    }
 
     @Override
     public void giveUpUnreadable() {

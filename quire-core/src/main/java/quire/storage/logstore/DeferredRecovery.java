@@ -41,7 +41,9 @@ final class DeferredRecovery {
         return opening != null;
     }
 
-    boolean hasBecomeReadable() { return hasBecomeReadable; }
+    boolean hasBecomeReadable() {
+        return hasBecomeReadable;
+    }
 
     List<String> reasons() {
         return opening == null
@@ -67,7 +69,7 @@ final class DeferredRecovery {
         mayGiveUp = false;
         tasks.inBackground(() -> {
             if (unreadable.haveErrorsPassed()) {
-hasBecomeReadable = true;
+                hasBecomeReadable = true;
                 throw new IOException(unreadable + " could not be read at the start, but now can, and nothing is lost");
             }
             if (isLastTry) {

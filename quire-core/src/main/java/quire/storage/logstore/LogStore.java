@@ -106,7 +106,9 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public boolean hasBecomeReadable() { return withholding.hasBecomeReadable(); }
+    public boolean hasBecomeReadable() {
+        return withholding.hasBecomeReadable();
+    }
 
     @Override
     public void giveUpUnreadable() {

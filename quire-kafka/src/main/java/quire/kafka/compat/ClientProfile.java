@@ -1,8 +1,6 @@
 package quire.kafka.compat;
 
 import java.time.Duration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import quire.kafka.net.InFlightRequest;
 import quire.model.entry.BatchBytes;

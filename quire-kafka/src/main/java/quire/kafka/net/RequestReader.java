@@ -128,7 +128,9 @@ final class RequestReader {
         return memory != null && memory.keepsOverdraftsWaiting();
     }
 
-    boolean holdsTurnThatOthersAwait() { return memory != null && memory.keepsHugeOnesWaiting(); }
+    boolean holdsTurnThatOthersAwait() {
+        return memory != null && memory.keepsHugeOnesWaiting();
+    }
 
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
     void start(ApiChannel lane, ResponseQueue outbox) {

@@ -112,14 +112,20 @@ class RacingWritersTest {
 
     /** A node's slice is about 1,700 bytes. */
     @ParameterizedTest
-    @ValueSource(ints = {2500, 3300, 5000})
+    @ValueSource(ints = {2900, 3300, 5000})
     void oneOfSeveralEqualBatchesOfAFewSlicesGetsTheLastRoom(int textBytes) {
         SimulatedCluster cluster = SimulatedCluster.withNodes(9).start();
         List<SimulatedPartition> partitions = onePerLeader(limitedTopic(cluster, 36));
-        partitions.removeFirst().produce("x".repeat(LIMIT - textBytes - 1000)).awaitAcknowledged();
+        partitions.removeFirst().produce("x".repeat(LIMIT - textBytes - 2000)).awaitAcknowledged();
+        partitions.forEach(partition -> partition.produce("x").awaitAcknowledged());
         cluster.runFor(ofSeconds(3));
 
-        List<Attempt> racing = partitions.stream().map(partition -> partition.produce("x".repeat(textBytes))).toList();
+        var hold = cluster.network().hold(sent -> sent.message() instanceof StoredBytesMessage);
+        List<Attempt> racing = partitions.stream()
+                .map(partition -> partition.produce("x".repeat(textBytes)))
+                .toList();
+        cluster.runFor(ofMillis(100));
+        hold.deliver();
         cluster.runFor(ofMillis(1900));
 
         assertThat(racing).anyMatch(Attempt::wasAcknowledged);

@@ -19,20 +19,26 @@ class ReadErrorAtStartTest {
         assumeTrue(Equipment.available(false).contains(Equipment.FLUSH_HOOK), Equipment.FLUSH_HOOK.requirement);
         var hook = new FlushHook(dir);
         try (TestCluster cluster = TestCluster.ofNodes(3)) {
-            cluster.placedBy(id -> new Placement("127.0.0.1", cluster.sparePort(), dir.resolve(id + "/data"), hook.wrapper(id))).start();
+            cluster.placedBy(id -> new Placement(
+                            "127.0.0.1", cluster.sparePort(), dir.resolve(id + "/data"), hook.wrapper(id)))
+                    .start();
             cluster.createTopic("orders", 1);
             cluster.quireWithInput("precious\n", "produce", "orders").checked();
             NodeProcess struck = cluster.node(3);
             struck.kill();
             hook.failReads(struck, ".log");
             struck.start();
-            Await.until("it waits for its log", Duration.ofSeconds(60), () -> (struck.log() + struck.get("/health/ready").body()).contains("can't read part of"));
+            Await.until(
+                    "it waits for its log",
+                    Duration.ofSeconds(60),
+                    () -> (struck.log() + struck.get("/health/ready").body()).contains("can't read part of"));
 
             hook.restore(struck);
 
             struck.awaitReady();
             assertThat(struck.data().resolve("store")).isDirectoryNotContaining("glob:**/set-aside-*");
-            assertThat(cluster.quire("consume", "orders", "--until-end").checked()).contains("precious");
+            assertThat(cluster.quire("consume", "orders", "--until-end").checked())
+                    .contains("precious");
         }
     }
 }

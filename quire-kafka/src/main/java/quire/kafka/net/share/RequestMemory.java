@@ -105,14 +105,17 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
 
         /** Whether it matters to others how long this request's client takes to send it. */
         public boolean keepsOthersWaiting() {
-            return isTenants ? !line.isEmpty() || keepsOverdraftsWaiting() || keepsHugeOnesWaiting() : pool.waiters.get() > 0;
+            return isTenants
+                    ? !line.isEmpty() || keepsOverdraftsWaiting() || keepsHugeOnesWaiting()
+                    : pool.waiters.get() > 0;
         }
 
         public boolean keepsOverdraftsWaiting() {
             return isTenants && isOverdraft && pool.areOverdraftsAwaited();
-}
+        }
 
-public boolean keepsHugeOnesWaiting() { return isHuge && pool.huge.isAnyWaiting();
+        public boolean keepsHugeOnesWaiting() {
+            return isHuge && pool.huge.isAnyWaiting();
         }
 
         private void waitInLine() {
