@@ -1,5 +1,6 @@
 package quire.feature.compaction;
 
+import java.util.Map;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,10 @@ final class CleaningPass {
     private final LatestOffsets latest;
     private final QueuedJobs jobs;
 
+    /** By piece, the limit before which the last pass found nothing new but aborted messages. */
+    private final Map<Long, Long> deadEnds;
+
+
     /** An older build would drop a tombstone ahead of a spared value. So while one may yet lead, a pass ends at the first job. */
     private final boolean cleansAroundJobs;
 
@@ -75,7 +80,7 @@ final class CleaningPass {
     private long rereadBytes;
     private long writtenBytes;
 
-    CleaningPass(NodeContext node, JournalContext journal, ControlLog log, Topic topic, Route route, Partition open) {
+    CleaningPass(NodeContext node, JournalContext journal, ControlLog log, Topic topic, Route route, Partition open, Map<Long, Long> deadEnds) {
         this.node = node;
         this.host = node.cleanerHost();
         this.journal = journal;
@@ -83,6 +88,7 @@ final class CleaningPass {
         this.topic = topic;
         this.route = route;
         this.open = open;
+        this.deadEnds = deadEnds;
         this.rules = new CleaningRules(topic.cleanup());
         this.before = PieceSnapshot.of(open, journal);
         this.stableOffset = node.partitions().stableOffset(route);
@@ -121,10 +127,14 @@ final class CleaningPass {
         }
         return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
-                        cleanable -> rules.callsForPass(before, cleanable.bytes(), jobs, queuesLimit())
+                        cleanable -> rules.callsForPass(before, isDeadEnd(cleanable) ? 0 : cleanable.bytes(), jobs, queuesLimit())
                                 ? cleanIfQueuesAreKnown(cleanable)
                                 : WatchedFuture.completedFuture(false),
                         node.engine());
+    }
+
+    private boolean isDeadEnd(PieceSnapshot.Cleanable cleanable) {
+        return deadEnds.getOrDefault(open.id(), -1L) == cleanable.endOffset();
     }
 
     private PieceSnapshot.Cleanable findCleanable() {
@@ -149,6 +159,7 @@ final class CleaningPass {
             // A copy can't end on aborted messages, so it may find that it would end where the last one did.
             boolean gainsAnything = scan.endOffset() > before.piece().cleanedEnd()
                     || rules.callsForPass(before, 0, jobs, queuesLimit());
+            deadEnds.compute(open.id(), (_, _) -> gainsAnything || scan.hasMetYoungBatch() ? null : cleanable.endOffset());
             return gainsAnything ? copy(scan, survivors).thenApply(_ -> true) : WatchedFuture.completedFuture(false);
         });
     }

@@ -1,5 +1,6 @@
 package quire.feature.compaction;
 
+import java.util.HashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ final class JournalCleaner implements JournalPart {
     /** By id, when each was last written to. */
     private final Map<Long, Long> unfinishedCopies = new TreeMap<>();
 
+    private final Map<Long, Long> deadEnds = new HashMap<>();
     private @Nullable ControlLog log;
 
     /** Where the log ended when this leader last finished a pass or dropped a copy. */
@@ -90,10 +92,14 @@ final class JournalCleaner implements JournalPart {
             case Payload.ContinuePieces(var handoffs) ->
                 handoffs.forEach(handoff -> onChanged(handoff.route().pieceId(), now));
             case Payload.RestorePieces(var pieces) -> pieces.forEach(piece -> onChanged(piece.id(), now));
-            case Payload.SealPieces(var ids) -> ids.forEach(schedule::forget);
+            case Payload.SealPieces(var ids) -> {
+ids.forEach(schedule::forget);
+ids.forEach(deadEnds::remove);
+}
             case Payload.DeletePartitions(var ids) -> {
                 ids.forEach(schedule::forget);
-                ids.forEach(unfinishedCopies::remove);
+ids.forEach(deadEnds::remove);
+ids.forEach(unfinishedCopies::remove);
             }
             default -> {}
         }
@@ -140,6 +146,7 @@ final class JournalCleaner implements JournalPart {
     @Override
     public void onLeadershipEnded() {
         log = null;
+deadEnds.clear();
     }
 
     @Override
@@ -202,7 +209,7 @@ final class JournalCleaner implements JournalPart {
                 && !(node.part(journal.id(), BackupPart.class) instanceof BackupPart backups
                         && backups.holdsCleaningOf(route.partitionId()))
                 && journal.replica().state().partition(pieceId) instanceof Partition open) {
-            return new CleaningPass(node, journal, log, topic, route, open);
+            return new CleaningPass(node, journal, log, topic, route, open, deadEnds);
         }
         schedule.restUntil(pieceId, journal.nowMillis() + REST_MILLIS);
         return null;

@@ -36,6 +36,7 @@ final class KeyScan {
     private @Nullable CommittedBatch stop;
 
     private boolean hasStopped;
+    private boolean hasMetYoungBatch;
 
     KeyScan(PieceSnapshot partition, long limitOffset, long minLagMillis, BatchFormat format, LatestOffsets latest) {
         this.partition = partition;
@@ -54,6 +55,10 @@ final class KeyScan {
         return hasStopped;
     }
 
+    boolean hasMetYoungBatch() {
+        return hasMetYoungBatch;
+    }
+
     /** Just after a marker, or a message that wasn't aborted. */
     long endOffset() {
         return endOffset;
@@ -67,8 +72,9 @@ final class KeyScan {
             }
             long endBefore = endOffset;
             // The limit was found in the local index, which knows nothing of young batches that are only in the bucket.
+            hasMetYoungBatch = partition.writtenBy(batch) >= laggingFromMillis;
             hasStopped = batch.endOffset() > limitOffset
-                    || partition.writtenBy(batch) >= laggingFromMillis
+                    || hasMetYoungBatch
                     || (!aborts.cover(batch.bytes()) && !addKeys(batch, from));
             if (endOffset >= batch.endOffset()) {
                 stop = null;

@@ -68,11 +68,12 @@ class CompactionTest extends MovedPartitionStory {
         }
         assertThat(cluster.await(tills.getFirst().end(false))).isTrue();
         cluster.runFor(ofSeconds(5));
-        long passes = passes();
+        Cleaner cleaner = table.leader().broker().service(Cleaner.class);
+        Cleaner.Totals before = cleaner.totals();
 
         cluster.runFor(ofSeconds(20));
 
-        assertThat(passes()).isEqualTo(passes);
+        assertThat(cleaner.totals()).isEqualTo(before);
         assertThat(cluster.await(tills.getLast().end(true))).isTrue();
         cluster.runFor(ofSeconds(5));
         assertThat(table.consumeCommitted()).containsExactly("tea=2");
