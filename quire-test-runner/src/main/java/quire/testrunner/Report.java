@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import quire.testrunner.Result.Status;
 
-/** Prints a line as each job ends, and at the end the failures and the counts. */
+/** Prints a line as each job ends, and at the end what was skipped, the failures and the counts. */
 final class Report {
     private static final int EXCERPT_LINES = 60;
 
@@ -63,13 +63,18 @@ final class Report {
     /** Returns whether nothing failed. */
     boolean finish(Path resultsFile) throws IOException {
         Files.write(resultsFile, results.stream().map(Result::line).sorted().toList());
+        results.stream()
+                .filter(result -> result.status() == Status.SKIPPED)
+                .map(result -> "SKIPPED " + result.key() + ": " + result.detail())
+                .sorted()
+                .forEach(out::println);
         failures.forEach(failure -> out.println("\n" + failure));
         out.printf(
                 "%nThe jobs took %.0f s, and %.0f core-minutes. Each test's result is in %s%n",
                 (System.nanoTime() - startedNanos) / 1e9, coreSeconds / 60, resultsFile);
         out.printf(
                 "%d passed, %d failed, %d skipped%n",
-                count(Status.PASSED), count(Status.FAILED), count(Status.SKIPPED));
+                count(Status.PASSED), count(Status.FAILED), count(Status.SKIPPED) + count(Status.FAILED_AS_EXPECTED));
         return failures.isEmpty();
     }
 

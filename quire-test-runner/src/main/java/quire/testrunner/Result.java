@@ -12,8 +12,8 @@ record Result(Status status, String key, double seconds, String detail) {
     enum Status {
         PASSED,
         FAILED,
-        /** Also a test that failed as expected. */
         SKIPPED,
+        FAILED_AS_EXPECTED,
         /** Not a test: a whole class has ended, and this is its time with its fixtures. */
         CLASS_ENDED
     }

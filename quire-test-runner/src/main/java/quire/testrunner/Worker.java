@@ -104,7 +104,11 @@ final class Worker implements TestExecutionListener {
             }
             case ABORTED -> {
                 if (test.isTest()) {
-                    results.accept(new Result(Status.SKIPPED, key(test), seconds, detail));
+                    results.accept(new Result(
+                            hasFailedAsExpected(result) ? Status.FAILED_AS_EXPECTED : Status.SKIPPED,
+                            key(test),
+                            seconds,
+                            detail));
                 } else {
                     reportSkipped(test, detail);
                 }
@@ -117,6 +121,11 @@ final class Worker implements TestExecutionListener {
                 }
             }
         }
+    }
+
+    /** {@code @ExpectedToFail} aborts a test with its failure as the cause. An unmet assumption has none. */
+    private static boolean hasFailedAsExpected(TestExecutionResult aborted) {
+        return aborted.getThrowable().map(Throwable::getCause).isPresent();
     }
 
     private void reportSkipped(TestIdentifier test, String reason) {

@@ -47,6 +47,13 @@ class PlannerTest {
     }
 
     @Test
+    void aKnownIssuesTestIsNotTakenForOneThatLacksEquipment() {
+        assertThat(run(plan(Samples.KnownIssue.class, Map.of())))
+                .extracting(Result::status)
+                .containsExactly(Result.Status.FAILED_AS_EXPECTED, CLASS_ENDED);
+    }
+
+    @Test
     void anUnrecordedClassGetsWhatItsTagsAskFor() {
         assertThat(plan(Samples.Mixed.class, Map.of()))
                 .extracting(Job.Tests::needs)

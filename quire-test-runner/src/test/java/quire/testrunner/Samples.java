@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Classes for the runner to run. Being nested, they are no part of the suite. */
 final class Samples {
@@ -35,6 +36,14 @@ final class Samples {
             if (number == 5) {
                 fail("the fifth\ncase");
             }
+        }
+    }
+
+    static class KnownIssue {
+        @Test
+        @ExpectedToFail
+        void fails() {
+            fail("as expected");
         }
     }
 
