@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TestCluster
         implements AutoCloseable, BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
+    private static final int LINES_OF_A_BUG = 12;
 
     private final int size;
     private final List<String> settings = new ArrayList<>();
@@ -221,6 +223,21 @@ public final class TestCluster
                 () -> admin().describeMetadataQuorum().quorumInfo().get().leaderId());
     }
 
+    /** The ids of the present controllers, in order. */
+    public List<Integer> voters() {
+        return admin()
+                .describeMetadataQuorum()
+                .quorumInfo()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .voters()
+                .stream()
+                .map(QuorumInfo.ReplicaState::replicaId)
+                .sorted()
+                .toList();
+    }
+
     /** Runs {@code quire ARGUMENTS --bootstrap THIS_CLUSTER}. See also {@link Distribution#run}. */
     public Processes.Result quire(String... arguments) {
         return quireWithInput("", arguments);
@@ -253,6 +270,9 @@ public final class TestCluster
             admin = null;
         }
         killAll();
+        List<String> bugs =
+                nodes.stream().flatMap(TestCluster::firstBugLoggedBy).toList();
+        keepLogs |= !bugs.isEmpty();
         nodes.forEach(node -> Directories.delete(node.data()));
         nodes.clear();
         ports.forEach(PortBlock::close);
@@ -263,6 +283,17 @@ public final class TestCluster
             Directories.delete(directory);
         }
         directory = null;
+        if (!bugs.isEmpty()) {
+            throw new AssertionError(String.join("\n", bugs));
+        }
+    }
+
+    private static Stream<String> firstBugLoggedBy(NodeProcess node) {
+        return node.log()
+                .lines()
+                .dropWhile(line -> !line.contains("Unexpected failure on thread"))
+                .limit(LINES_OF_A_BUG)
+                .map(line -> node + ": " + line);
     }
 
     @Override

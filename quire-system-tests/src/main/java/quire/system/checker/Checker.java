@@ -162,6 +162,7 @@ public final class Checker {
             case CommittedOffset e -> e.partition();
             case Owned e -> e.partition();
             case Event.QueueExpected e -> e.partition();
+            case Event.Job e -> e.partition();
             case Event.Delivery e -> e.partition();
             case Event.DeadLetter e -> e.partition();
             case MoveAsked e -> e.partition();
@@ -175,6 +176,7 @@ public final class Checker {
                     MovesExpected _,
                     Event.Transaction _,
                     Event.CommittedRead _,
+                    Event.PartDelivered _,
                     Event.TransactionalOffset _,
                     MoveStruck _,
                     UnknownTopic _,

@@ -3,6 +3,7 @@ package quire.system.checker;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quire.system.history.Event;
 
 /** Checks what a share group's workers got from one partition, and what they were told. */
@@ -21,37 +22,34 @@ final class QueueCheck {
         Map<Long, List<Event.DeadLetter>> letters =
                 events.of(Event.DeadLetter.class).stream().collect(Collectors.groupingBy(Event.DeadLetter::offset));
         deliveries.values().forEach(ofOne -> checkLocks(ofOne, report));
-        for (Event.Write write : events.of(Event.Write.class)) {
-            if (write.acknowledged() && write.offset() >= 0) {
-                checkFate(
-                        write,
-                        deliveries.getOrDefault(write.offset(), List.of()),
-                        letters.getOrDefault(write.offset(), List.of()),
-                        report);
-            }
-        }
+        Stream<Event.Job> written = events.of(Event.Write.class).stream()
+                .filter(write -> write.acknowledged() && write.offset() >= 0)
+                .map(write -> new Event.Job(write.at(), write.partition(), write.offset(), write.checksum()));
+        Stream.concat(written, events.of(Event.Job.class).stream())
+                .forEach(job -> checkFate(
+                        job,
+                        deliveries.getOrDefault(job.offset(), List.of()),
+                        letters.getOrDefault(job.offset(), List.of()),
+                        report));
     }
 
     private static void checkFate(
-            Event.Write write, List<Event.Delivery> deliveries, List<Event.DeadLetter> letters, CheckReport report) {
+            Event.Job job, List<Event.Delivery> deliveries, List<Event.DeadLetter> letters, CheckReport report) {
         boolean mayBeAccepted =
                 deliveries.stream().anyMatch(each -> each.verdict().equals("ACCEPT"));
         boolean isRejected = deliveries.stream()
                 .anyMatch(each -> each.confirmed() && each.verdict().equals("REJECT"));
         if (letters.isEmpty() && (isRejected || !mayBeAccepted)) {
-            report.violation(
-                    Promise.QUEUED_UNTIL_FINISHED, write.at(), write + " has no dead letter, after " + deliveries);
+            report.violation(Promise.QUEUED_UNTIL_FINISHED, job.at(), job + " has no dead letter, after " + deliveries);
         }
-        if (deliveries.stream().anyMatch(each -> each.checksum() != write.checksum())
-                || letters.stream().anyMatch(each -> each.checksum() != write.checksum())) {
-            report.violation(
-                    Promise.NOTHING_CHANGED_OR_INVENTED, write.at(), write + " became " + deliveries + letters);
+        if (deliveries.stream().anyMatch(each -> each.checksum() != job.checksum())
+                || letters.stream().anyMatch(each -> each.checksum() != job.checksum())) {
+            report.violation(Promise.NOTHING_CHANGED_OR_INVENTED, job.at(), job + " became " + deliveries + letters);
         }
         if (!letters.isEmpty()
                 && deliveries.stream()
                         .anyMatch(each -> each.confirmed() && each.verdict().equals("ACCEPT"))) {
-            report.violation(
-                    Promise.FINISHED_STAYS_FINISHED, write.at(), write + " was accepted, yet has a dead letter");
+            report.violation(Promise.FINISHED_STAYS_FINISHED, job.at(), job + " was accepted, yet has a dead letter");
         }
     }
 

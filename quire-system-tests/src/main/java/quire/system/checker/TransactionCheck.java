@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import quire.system.history.Event.CommittedRead;
+import quire.system.history.Event.PartDelivered;
 import quire.system.history.Event.Read;
 import quire.system.history.Event.Transaction;
 import quire.system.history.Event.TransactionPart;
@@ -47,6 +49,7 @@ final class TransactionCheck {
         transactions.forEach(this::checkWhole);
         Map<Cursor, Integer> seen = new HashMap<>();
         reads.forEach(read -> checkRead(read, seen));
+        checkDeliveries();
         all.of(TransactionalOffset.class).forEach(this::checkOffset);
         summarise();
     }
@@ -100,6 +103,20 @@ final class TransactionCheck {
                         Promise.READS_WITHOUT_GAPS,
                         read.at(),
                         cursor + " got " + part + ", which doesn't come next in the final read");
+            }
+        }
+    }
+
+    private void checkDeliveries() {
+        Set<TransactionPart> shown =
+                finalReads.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        for (PartDelivered delivery : all.of(PartDelivered.class)) {
+            Transaction transaction = transactions.get(
+                    new Name(delivery.part().writer(), delivery.part().number()));
+            if (transaction == null
+                    || delivery.at() < transaction.commitAskedAt()
+                    || !shown.contains(delivery.part())) {
+                report.violation(Promise.ONLY_COMMITTED_IS_SHOWN, delivery.at(), delivery + " of " + transaction);
             }
         }
     }

@@ -63,6 +63,13 @@ public final class FaultsCommand implements Callable<Integer> {
             description = "Give the cluster a bucket, to which messages go within seconds, and add its faults.")
     boolean bucket;
 
+    /** It is off because some kinds of fault aim at the founders, and spare a majority of them. */
+    @Option(
+            names = "--replace-controllers",
+            description =
+                    "Start with three controllers, and let other nodes take the place of absent ones, as by default.")
+    boolean replacesControllers;
+
     @Option(names = "--heap", description = "Each node's heap.")
     String heap = "512m";
 
@@ -168,7 +175,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
 
     private int campaign(Path home) throws IOException, InterruptedException {
-        int controllers = nodes >= 5 ? 5 : 3;
+        int controllers = nodes >= 5 && !replacesControllers ? 5 : 3;
         Set<Equipment> available = Equipment.available(Sandbox.isInside());
         if (bucket) {
             available.add(Equipment.BUCKET);
@@ -194,11 +201,11 @@ public final class FaultsCommand implements Callable<Integer> {
         List<FaultKind> afterwards = possible.stream()
                 .filter(kind -> faults == 0 && !deck.contains(kind))
                 .toList();
-        TestCluster cluster = TestCluster.ofNodes(nodes)
-                .controllers(controllers)
-                // The campaign aims its faults at the founders, and spares a majority of them.
-                .set("controller.replace.seconds", 0)
-                .javaOptions("-Xmx" + heap);
+        TestCluster cluster =
+                TestCluster.ofNodes(nodes).controllers(controllers).javaOptions("-Xmx" + heap);
+        if (!replacesControllers) {
+            cluster.set("controller.replace.seconds", 0);
+        }
         settings.forEach(cluster::set);
         if (workload.racks) {
             cluster.inThreeRacks();
@@ -212,6 +219,9 @@ public final class FaultsCommand implements Callable<Integer> {
                 new Campaign(testbed, history, recorder, seed)
                         .run(deck, aims, faults == 0 ? deck.size() : faults, afterwards);
                 recorder.finish();
+            }
+            if (replacesControllers) {
+                System.out.println("The controllers are now " + cluster.voters());
             }
         } catch (RuntimeException | AssertionError e) {
             e.printStackTrace(System.out);

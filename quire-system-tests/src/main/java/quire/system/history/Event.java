@@ -132,6 +132,12 @@ public sealed interface Event {
     /** A share group with a dead-letter topic works through this partition, from its start to its end. */
     record QueueExpected(String partition) implements Event {}
 
+    /** A message that a queue must deliver, though no {@link Write} tells of it. */
+    record Job(long at, String partition, long offset, int checksum) implements Event {}
+
+    /** A worker of a {@code read_committed} queue got a transaction's message. */
+    record PartDelivered(long at, String partition, TransactionPart part) implements Event {}
+
     /** A worker got a message for the {@code count}th time, and said ACCEPT, RELEASE or REJECT. */
     record Delivery(
             long deliveredAt,

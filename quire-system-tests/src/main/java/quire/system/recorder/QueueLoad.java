@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.SharePartitionOffsetInfo;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
@@ -36,14 +38,24 @@ final class QueueLoad {
     private final Admin admin;
     private final String group;
     private final List<TopicPartition> partitions;
+    private final List<TopicPartition> shared;
     private final TopicPartition deadLetters;
 
-    /** @param partitions all those of some topics */
-    QueueLoad(RecordingSession session, Admin admin, String run, List<TopicPartition> partitions) {
+    /**
+     * @param plain all the partitions of some topics
+     * @param shared those of the {@link SharedTopic}, if there is one
+     */
+    QueueLoad(
+            RecordingSession session,
+            Admin admin,
+            String run,
+            List<TopicPartition> plain,
+            List<TopicPartition> shared) {
         this.session = session;
         this.admin = admin;
         this.group = "queue." + run;
-        this.partitions = partitions;
+        this.partitions = Stream.concat(plain.stream(), shared.stream()).toList();
+        this.shared = shared;
         this.deadLetters = new TopicPartition("queue.dead-" + run, 0);
     }
 
@@ -58,7 +70,9 @@ final class QueueLoad {
                 "share.record.lock.duration.ms",
                 "10000",
                 "share.redelivery.backoff.ms",
-                "100");
+                "100",
+                "share.isolation.level",
+                shared.isEmpty() ? "read_uncommitted" : "read_committed");
         join(admin.incrementalAlterConfigs(Map.of(
                         new ConfigResource(ConfigResource.Type.GROUP, group),
                         settings.entrySet().stream()
@@ -71,6 +85,11 @@ final class QueueLoad {
             String name = "worker-" + i;
             session.spawn(name, () -> work(name, session::isRunning));
         }
+        // A cleaning spares no job for a queue that has yet to start.
+        Await.until(
+                "every queue has started",
+                RECOVERY_LIMIT,
+                () -> shared.stream().allMatch(partition -> queues().get(partition) != null));
     }
 
     /** Once the writers and the other workers have stopped. */
@@ -92,11 +111,13 @@ final class QueueLoad {
     }
 
     private boolean hasLag() {
-        return join(admin.listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()))
-                        .partitionsToOffsetInfo(group))
-                .values()
-                .stream()
+        return queues().values().stream()
                 .anyMatch(queue -> queue == null || queue.lag().orElse(1L) > 0);
+    }
+
+    private Map<TopicPartition, SharePartitionOffsetInfo> queues() {
+        return join(admin.listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()))
+                .partitionsToOffsetInfo(group));
     }
 
     private void work(String name, BooleanSupplier goesOn) {
@@ -146,6 +167,11 @@ final class QueueLoad {
                     message.deliveryCount().orElseThrow(),
                     verdict.name(),
                     confirmed.contains(partition)));
+            if (shared.contains(partition)) {
+                TransactionalLoad.partIn(message)
+                        .ifPresent(part ->
+                                session.history.add(new Event.PartDelivered(deliveredAt, partition.toString(), part)));
+            }
         });
     }
 

@@ -3,10 +3,13 @@ package quire.system.recorder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import quire.system.history.Event.Message;
 
 /** Messages that say who wrote them: the key is {@code writer/sequence}, and the value is random. */
 final class RecordedPayloads {
+    private static final int TOMBSTONE_CHECKSUM = -1;
+
     private RecordedPayloads() {}
 
     static byte[] key(String writer, long sequence) {
@@ -19,7 +22,10 @@ final class RecordedPayloads {
         return value;
     }
 
-    static int checksum(byte[] value) {
+    static int checksum(byte @Nullable [] value) {
+        if (value == null) {
+            return TOMBSTONE_CHECKSUM;
+        }
         var crc = new CRC32C();
         crc.update(value);
         return (int) crc.getValue();

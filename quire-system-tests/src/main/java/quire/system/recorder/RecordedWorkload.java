@@ -78,6 +78,16 @@ public final class RecordedWorkload {
                     "Adds transactional producers and read_committed consumers; with --librdkafka, in both protocols.")
     boolean transactions;
 
+    /**
+     * Finds what goes wrong only where features meet. It is off so that earlier seeds keep their load. Use it, with a bucket, racks and
+     * librdkafka, for any check of the promises. See journal/decisions/all-features-on-the-same-partitions.md.
+     */
+    @Option(
+            names = "--together",
+            description =
+                    "Adds transactions, compaction, a queue and messages of up to 8 MiB, all on the same partitions.")
+    boolean together;
+
     @Option(names = "--no-groups", description = "Runs no consumer groups.")
     boolean noGroups;
 

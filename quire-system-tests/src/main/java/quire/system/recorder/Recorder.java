@@ -70,18 +70,12 @@ public final class Recorder implements AutoCloseable {
         if (!workload.noMoves) {
             new MoveLoad(session, admin, operator, topics.moving).start();
         }
-        compacted = workload.compacted ? new CompactedLoad(session, admin, operator, "table." + topics.run) : null;
-        if (compacted != null) {
-            compacted.start(!workload.noMoves);
-        }
-        transactional =
-                workload.transactions ? new TransactionalLoad(session, admin, operator, "ledger." + topics.run) : null;
-        if (transactional != null) {
-            transactional.start(workload);
-        }
-        queues = workload.queues ? new QueueLoad(session, admin, topics.run, groupPartitions()) : null;
-        if (queues != null) {
-            queues.start();
+        SharedTopic shared = workload.together ? SharedTopic.create(session, admin, topics) : null;
+        queues = workload.queues || shared != null ? startQueues(shared) : null;
+        compacted = workload.compacted || shared != null ? startTable(shared, workload) : null;
+        transactional = workload.transactions || shared != null ? startTransactions(shared, workload) : null;
+        if (shared != null) {
+            shared.start();
         }
         if (workload.thorough) {
             session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
@@ -176,6 +170,27 @@ public final class Recorder implements AutoCloseable {
         } catch (AssertionError e) {
             session.history.mishap(e.toString());
         }
+    }
+
+    private QueueLoad startQueues(@Nullable SharedTopic shared) {
+        var load = new QueueLoad(
+                session, admin, topics.run, groupPartitions(), shared == null ? List.of() : shared.partitions());
+        load.start();
+        return load;
+    }
+
+    private CompactedLoad startTable(@Nullable SharedTopic shared, RecordedWorkload workload) {
+        var partitions = shared == null ? CompactedLoad.createTopic(topics) : shared.partitions();
+        var load = new CompactedLoad(session, operator, partitions, shared != null);
+        load.start(!workload.noMoves);
+        return load;
+    }
+
+    private TransactionalLoad startTransactions(@Nullable SharedTopic shared, RecordedWorkload workload) {
+        var partitions = shared == null ? TransactionalLoad.createTopic(topics) : shared.partitions();
+        var load = new TransactionalLoad(session, admin, operator, partitions, shared != null);
+        load.start(workload);
+        return load;
     }
 
     private void startWriters(RecordedWorkload workload) {

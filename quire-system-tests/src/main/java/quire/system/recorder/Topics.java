@@ -103,6 +103,20 @@ final class Topics {
         return partitions;
     }
 
+    /** One topic, from which retention takes nothing during a recording. */
+    List<TopicPartition> createLasting(String tenant, int size, Map<String, String> settings) {
+        String name = tenant + "." + run;
+        admin.createTopics(List.of(new NewTopic(name, size, (short) 3).configs(settings)))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        session.history.add(new TopicCreated(session.now(), name, size, -1));
+        return IntStream.range(0, size)
+                .mapToObj(index -> new TopicPartition(name, index))
+                .toList();
+    }
+
     /** Creates and deletes, unrecorded, the first topic with this prefix. */
     void useUp(String tenantPrefix) {
         String name = tenantPrefix + "0." + run;

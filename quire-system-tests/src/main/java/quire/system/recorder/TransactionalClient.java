@@ -15,17 +15,20 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import quire.system.Processes;
 
 /** One instance of a stock transactional producer. Once a call has thrown a {@link KafkaException}, it is only closed. */
 interface TransactionalClient extends AutoCloseable {
     int TIMEOUT_MILLIS = 5000;
 
+    record Part(TopicPartition partition, @Nullable String key) {}
+
     /** Fences the instances before it. */
     void init();
 
     /** Begins a transaction, and waits until each part, {@code WRITER NUMBER PART}, and the group's offset have been accepted. */
-    void write(long number, List<TopicPartition> parts);
+    void write(long number, List<Part> parts);
 
     void end(boolean commits);
 
@@ -53,12 +56,15 @@ interface TransactionalClient extends AutoCloseable {
 
         @Override
         @SuppressWarnings("removal")
-        public void write(long number, List<TopicPartition> parts) {
+        public void write(long number, List<Part> parts) {
             producer.beginTransaction();
-            String topic = parts.getFirst().topic();
+            String topic = parts.getFirst().partition().topic();
             for (int part = 0; part < parts.size(); part++) {
                 var _ = producer.send(new ProducerRecord<>(
-                        topic, parts.get(part).partition(), null, name + " " + number + " " + part));
+                        topic,
+                        parts.get(part).partition().partition(),
+                        parts.get(part).key(),
+                        name + " " + number + " " + part));
             }
             producer.sendOffsetsToTransaction(
                     Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(number)),
@@ -103,12 +109,14 @@ interface TransactionalClient extends AutoCloseable {
         }
 
         @Override
-        public void write(long number, List<TopicPartition> parts) {
+        public void write(long number, List<Part> parts) {
             call("write %s %d %s"
                     .formatted(
-                            parts.getFirst().topic(),
+                            parts.getFirst().partition().topic(),
                             number,
-                            parts.stream().map(part -> "" + part.partition()).collect(Collectors.joining(" "))));
+                            parts.stream()
+                                    .map(part -> part.partition().partition() + ":" + Objects.toString(part.key(), ""))
+                                    .collect(Collectors.joining(" "))));
         }
 
         @Override

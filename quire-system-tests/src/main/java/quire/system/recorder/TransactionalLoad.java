@@ -4,21 +4,22 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import quire.system.Await;
 import quire.system.history.Event;
 import quire.system.history.Event.CommittedRead;
@@ -39,24 +40,29 @@ final class TransactionalLoad {
     private final Admin admin;
     private final Operator operator;
     private final List<TopicPartition> partitions;
+    private final boolean isShared;
     private final Random random = new Random();
+    private volatile boolean wasSentToAFollower;
 
     /** By writer, when its last confirmed transaction began. */
     private final Map<String, Long> lastCommits = new ConcurrentHashMap<>();
 
-    TransactionalLoad(RecordingSession session, Admin admin, Operator operator, String topic) {
+    /** @param isShared whether the partitions are those of the {@link SharedTopic} */
+    TransactionalLoad(
+            RecordingSession session,
+            Admin admin,
+            Operator operator,
+            List<TopicPartition> partitions,
+            boolean isShared) {
         this.session = session;
         this.admin = admin;
         this.operator = operator;
-        this.partitions = IntStream.range(0, PARTITIONS)
-                .mapToObj(index -> new TopicPartition(topic, index))
-                .toList();
-        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 3)))
-                .all()
-                .toCompletionStage()
-                .toCompletableFuture()
-                .join();
-        session.history.add(new Event.TopicCreated(session.now(), topic, PARTITIONS, -1));
+        this.partitions = partitions;
+        this.isShared = isShared;
+    }
+
+    static List<TopicPartition> createTopic(Topics topics) {
+        return topics.createLasting("ledger", PARTITIONS, Map.of());
     }
 
     void start(RecordedWorkload workload) {
@@ -65,6 +71,9 @@ final class TransactionalLoad {
         }
         if (workload.librdkafka) {
             startWriter("librdkafka", TransactionalClient.Librdkafka::new);
+        }
+        if (workload.librdkafka && isShared) {
+            new LibrdkafkaReader(session, partitions).start();
         }
         session.spawn("committed-tail", () -> read("committed-tail", _ -> session.isRunning()));
         session.spawn("committed-backlog", () -> session.every(Duration.ofSeconds(10), this::rereadBacklog));
@@ -101,14 +110,21 @@ final class TransactionalLoad {
     private void transact(TransactionalClient client, String name, long number, boolean ends) {
         List<TopicPartition> parts =
                 Stream.generate(this::anyPartition).limit(random.nextInt(1, 6)).toList();
+        boolean commits = ends && random.nextInt(4) != 0;
         long askedAt = session.now();
         long commitAskedAt = Long.MAX_VALUE;
         boolean confirmed = false;
         try {
-            client.write(number, parts);
+            client.write(
+                    number,
+                    parts.stream()
+                            .map(partition -> new TransactionalClient.Part(partition, newKey(commits)))
+                            .toList());
             Await.sleep(Duration.ofMillis(
-                    random.nextInt(400) == 0 ? TransactionalClient.TIMEOUT_MILLIS : random.nextInt(20)));
-            if (ends && random.nextInt(4) == 0) {
+                    random.nextInt(400) == 0
+                            ? TransactionalClient.TIMEOUT_MILLIS
+                            : random.nextInt(isShared ? 400 : 20)));
+            if (ends && !commits) {
                 client.end(false);
             } else if (ends) {
                 commitAskedAt = session.now();
@@ -126,6 +142,14 @@ final class TransactionalLoad {
                     commitAskedAt,
                     confirmed));
         }
+    }
+
+    /** Nothing replaces a message that may commit. One that won't has a key of the table, whose value it must not displace. */
+    private @Nullable String newKey(boolean commits) {
+        if (!isShared) {
+            return null;
+        }
+        return commits ? UUID.randomUUID().toString() : CompactedLoad.anyKey(random);
     }
 
     private void readOffset(String name, long nextNumber) {
@@ -155,6 +179,9 @@ final class TransactionalLoad {
 
     /** For when the writers have stopped. What they have left open must time out, so that a reader gets to the very end. */
     void finish() {
+        if (isShared && session.namesRacks && !wasSentToAFollower) {
+            session.history.mishap("no reader of transactions was ever sent to a follower");
+        }
         Map<TopicPartition, Long> ends;
         try (var consumer = session.consumer("ledger-ends", Map.of())) {
             ends = consumer.endOffsets(partitions, READ_LIMIT);
@@ -178,25 +205,50 @@ final class TransactionalLoad {
             partitions.forEach(partition -> consumer.seek(partition, 0));
             while (goesOn.test(consumer)) {
                 var records = consumer.poll(Duration.ofMillis(200));
+                if (isShared && !wasSentToAFollower && readsFromAFollower(consumer)) {
+                    wasSentToAFollower = true;
+                }
                 for (TopicPartition partition : records.partitions()) {
                     session.history.add(new CommittedRead(
                             session.now(),
                             reader,
                             session.nameOf(partition),
                             records.records(partition).stream()
-                                    .map(TransactionalLoad::describe)
+                                    .flatMap(record -> partIn(record).stream())
                                     .toList()));
+                    if (isShared && reader.equals(Read.FINAL_READER)) {
+                        records.records(partition)
+                                .forEach(record -> session.history.add(new Event.Job(
+                                        session.now(),
+                                        session.nameOf(partition),
+                                        record.offset(),
+                                        RecordedPayloads.checksum(record.value()))));
+                    }
                 }
             }
         }
     }
 
-    private static TransactionPart describe(ConsumerRecord<byte[], byte[]> record) {
-        String[] words = new String(record.value(), StandardCharsets.UTF_8).split(" ", 3);
-        return new TransactionPart(record.offset(), words[0], Long.parseLong(words[1]), Integer.parseInt(words[2]));
+    private static boolean readsFromAFollower(KafkaConsumer<?, ?> consumer) {
+        return consumer.metrics().values().stream()
+                .anyMatch(metric -> metric.metricName().name().equals("preferred-read-replica")
+                        && metric.metricValue() instanceof Integer node
+                        && node >= 0);
+    }
+
+    /** Empty for a message of the table. */
+    static Optional<TransactionPart> partIn(ConsumerRecord<byte[], byte[]> record) {
+        return CompactedLoad.wrote(record)
+                ? Optional.empty()
+                : Optional.of(partAt(record.offset(), new String(record.value(), StandardCharsets.UTF_8)));
+    }
+
+    static TransactionPart partAt(long offset, String value) {
+        String[] words = value.split(" ", 3);
+        return new TransactionPart(offset, words[0], Long.parseLong(words[1]), Integer.parseInt(words[2]));
     }
 
     private TopicPartition anyPartition() {
-        return partitions.get(random.nextInt(PARTITIONS));
+        return partitions.get(random.nextInt(partitions.size()));
     }
 }

@@ -11,10 +11,11 @@ producer = Producer(settings | {"log_level": 0})
 group = Consumer({"group.id": name, "log_level": 0}).consumer_group_metadata()
 
 
-def write(topic, number, *partitions):
+def write(topic, number, *parts):
     producer.begin_transaction()
-    for part, partition in enumerate(partitions):
-        producer.produce(topic, f"{name} {number} {part}", partition=int(partition))
+    for index, part in enumerate(parts):
+        partition, key = part.split(":")
+        producer.produce(topic, f"{name} {number} {index}", key or None, partition=int(partition))
     producer.send_offsets_to_transaction([TopicPartition(topic, 0, int(number))], group, PATIENCE_SECONDS)
     producer.flush(PATIENCE_SECONDS)
 

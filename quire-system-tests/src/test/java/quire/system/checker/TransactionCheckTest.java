@@ -69,6 +69,18 @@ class TransactionCheckTest {
     }
 
     @Test
+    void aQueuesDeliveryOfAnOpenOrAbortedTransactionIsFound() {
+        assertThat(brokenBy(delivery(10, 0), finalRead(0), SECOND_HALF)).isEmpty();
+        assertThat(List.of(delivery(9, 0), delivery(50, 1), delivery(50, 2)))
+                .allSatisfy(wrong -> assertThat(brokenBy(wrong, finalRead(0), SECOND_HALF))
+                        .containsExactly(Promise.ONLY_COMMITTED_IS_SHOWN));
+    }
+
+    private static Event delivery(long at, long number) {
+        return new Event.PartDelivered(at, "t-0", new TransactionPart(2 * number, "w", number, 0));
+    }
+
+    @Test
     void aReadThatDisagreesWithTheFinalOneIsFound() {
         assertThat(brokenBy(read(50, "tail", 2), finalRead(0, 2), SECOND_HALF))
                 .containsExactly(Promise.READS_WITHOUT_GAPS);

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.system.Directories;
 import quire.system.Distribution;
 import quire.system.Processes;
+import quire.system.recorder.LibrdkafkaWriter;
 
 /** Every kind of fault, once, on five nodes under load. Each case is a short run of {@code bin/faults}. */
 @Tag("real-disk")
@@ -107,6 +108,29 @@ class FaultTest {
         assertPromisesHold(AT_THE_CONTROLLER, "--seed", "1", "--aims", "CONTROLLER");
     }
 
+    /** This seed begins with a minute's pause of the controllers' leader, whose place the fourth node must take. */
+    @Test
+    @Tag("cores:10")
+    @Execution(ExecutionMode.CONCURRENT)
+    void promisesHoldWithAllFeaturesOnTheSamePartitions() throws IOException {
+        List<FaultKind> kinds = List.of(
+                MINUTE_PAUSE,
+                KILL,
+                SIGTERM,
+                ISOLATE_FROM_PEERS,
+                KILL_ALL,
+                EMPTY_DISK,
+                KILL_MID_MOVE,
+                KILL_WHILE_BUCKET_HANGS);
+        assumeTrue(LibrdkafkaWriter.isInstalled(), "it needs librdkafka for Python");
+        String features = "--together --bucket --racks --librdkafka --replace-controllers";
+        String size = "--nodes 4 --set journals=20 --partitions 10 --hot-rate 100 --no-groups";
+
+        String report = assertCampaignPasses(kinds, List.of((features + " " + size + " --seed 5").split(" ")));
+
+        assertThat(report).containsPattern("The controllers are now \\[.*4]");
+    }
+
     /** Fails, and isn't skipped, if HAProxy or a client is missing. */
     @ParameterizedTest
     @ValueSource(strings = {"plain", "tls"})
@@ -132,11 +156,8 @@ class FaultTest {
     }
 
     private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {
-        assumePossible(kinds);
-        Path home = Directories.temporary("quire-faults");
-        String names = kinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
         List<String> arguments = new ArrayList<>(List.of(options));
-        arguments.addAll(List.of("--nodes", "" + NODES, "--kinds", names, "--dir", home.toString()));
+        arguments.addAll(List.of("--nodes", "" + NODES));
 
         if (kinds.contains(KILL_WHILE_BUCKET_HANGS)) {
             arguments.addAll(List.of("--bucket", "--no-moves"));
@@ -144,7 +165,17 @@ class FaultTest {
         if (kinds.contains(GONE_FOR_GOOD)) {
             arguments.addAll(List.of("--set", "rebuild.grace.seconds=5"));
         }
-        assertPasses(FaultsCommand.sandboxed(arguments, home), home);
+        assertCampaignPasses(kinds, arguments);
+    }
+
+    /** Returns its report. */
+    private static String assertCampaignPasses(List<FaultKind> kinds, List<String> options) throws IOException {
+        assumePossible(kinds);
+        Path home = Directories.temporary("quire-faults");
+        String names = kinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
+        List<String> arguments = new ArrayList<>(options);
+        arguments.addAll(List.of("--kinds", names, "--dir", home.toString()));
+        return assertPasses(FaultsCommand.sandboxed(arguments, home), home);
     }
 
     /** Returns what it printed. */

@@ -160,7 +160,7 @@ public final class SequenceClient implements AutoCloseable {
         return answers;
     }
 
-    /** Sends each batch that was called early once more, as a producer would, and keeps the second answer. */
+    /** Sends each batch that was called early once more, as a producer would, and keeps the second refusal. If that try succeeds, the first refusal was needless, and stands. */
     private static void goBack(Pipe pipe, Pipe.Outgoing produce, ObjectNode answer) {
         for (JsonNode topic : answer.path("responses")) {
             for (JsonNode partition : Fields.partitions(topic)) {
@@ -170,9 +170,11 @@ public final class SequenceClient implements AutoCloseable {
                             produce.version(),
                             produce.clientId(),
                             only(topic, partition, produce.body()));
-                    JsonNode second = pipe.exchange(List.of(again)).getFirst();
-                    ((ObjectNode) partition)
-                            .setAll((ObjectNode) second.requiredAt("/responses/0/partitionResponses/0"));
+                    JsonNode second =
+                            pipe.exchange(List.of(again)).getFirst().requiredAt("/responses/0/partitionResponses/0");
+                    if (second.path("errorCode").asInt() != Errors.NONE.code()) {
+                        ((ObjectNode) partition).setAll((ObjectNode) second);
+                    }
                 }
             }
         }
