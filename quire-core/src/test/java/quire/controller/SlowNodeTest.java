@@ -35,6 +35,7 @@ class SlowNodeTest {
         cluster.replaceController();
         cluster.run(100);
         assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.moves()).hasSizeLessThan(5);
         assertThat(cluster.traffic.speeds.keySet()).allMatch(cluster::isRelieved);
     }
 
@@ -81,7 +82,9 @@ class SlowNodeTest {
         assertThat(cluster.traffic.held(1)).isZero();
 
         cluster.traffic.speeds.clear();
-        cluster.run(1900);
+        cluster.run(100);
+        assertThat(cluster.journals()).allMatch(row -> row.inSync().size() == JournalRow.COPIES);
+        cluster.run(1800);
         assertThat(cluster.traffic.led(1)).isGreaterThan(0.7);
         assertThat(cluster.mostPartitionsLed()).isLessThan(1.15);
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.model.Outcome;
@@ -14,7 +15,7 @@ import quire.model.entry.BatchBytes;
 
 /** One try at appending one batch. The batch carries the attempt's number, so the log shows which try it came from. */
 public final class Attempt {
-    private static final int TEXT_AT = BatchBytes.HEADER_BYTES + Integer.BYTES;
+    static final int TEXT_AT = BatchBytes.HEADER_BYTES + Integer.BYTES;
 
     /** What a producer wants appended. Its retries all have the same content. */
     public record Content(
@@ -118,6 +119,10 @@ public final class Attempt {
 
     public boolean wasAcknowledged() {
         return result != null && result.outcome() == Outcome.OK;
+    }
+
+    OptionalLong acknowledgedOffset() {
+        return wasAcknowledged() ? OptionalLong.of(requireNonNull(result).baseOffset()) : OptionalLong.empty();
     }
 
     /** Whether the answer promised that nothing was appended. */

@@ -368,8 +368,17 @@ class BackupTest {
 
     /** Each as its offset and its count of deliveries. */
     private static List<String> take(SimulatedPartition jobs, QueueWorker worker) {
-        // A message that is in the bucket is lent only once that has answered.
-        var claim = new Claim(List.of(jobs.id()), 100, true, 0);
+        // A message that is in the bucket is lent only once that has answered, which the first claim has it do.
+        List<String> local = takeWithoutWaiting(jobs, worker);
+        if (!local.isEmpty()) {
+            return local;
+        }
+        jobs.cluster.runFor(ofMillis(500));
+        return takeWithoutWaiting(jobs, worker);
+    }
+
+    private static List<String> takeWithoutWaiting(SimulatedPartition jobs, QueueWorker worker) {
+        var claim = new Claim(List.of(jobs.id()), 100, false, 0);
         desk(jobs).claim(worker, claim);
         return jobs.cluster.await(claim.grant()).loans().stream()
                 .filter(loan -> loan.lease().trySend())

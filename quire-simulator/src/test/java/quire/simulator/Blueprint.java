@@ -38,6 +38,7 @@ public final class Blueprint {
     private @Nullable PoolLayout pool;
 
     Build build = Build.THIS;
+    Extras extras = Extras.NONE;
 
     Blueprint(int nodes) {
         this.nodes = nodes;

@@ -74,7 +74,12 @@ public final class BucketWatch {
                 ? process.heardBy(readsExcusedUntil)
                 : readsExcusedUntil;
         return (cause instanceof BucketException || cause instanceof MalformedException)
-                && (began < heardAt + World.SECOND / 2 || withSpoiledRun.contains(journal));
+                && (began < heardAt + World.SECOND / 2
+                        || (withSpoiledRun.contains(journal) && namesSpoiledObject(cause)));
+    }
+
+    private boolean namesSpoiledObject(Throwable failure) {
+        return spoiled.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
     }
 
     /** It hears of each entry of tiering, once that has committed and been checked. */

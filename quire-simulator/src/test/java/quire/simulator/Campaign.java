@@ -48,6 +48,7 @@ public final class Campaign {
                 } catch (RuntimeException | Error e) {
                     String what = e instanceof AssertionError ? e.getMessage() : e + " at " + origin(e);
                     failures.put(seed, what + "\n    replay: bin/simulate --seed " + seed);
+                    System.err.println("Schedule " + seed + " failed: " + what);
                 }
                 if (stopAtFirst && !failures.isEmpty()) {
                     return;

@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 
 /** Random producers and consumers. All but the idempotent producers use any node that claims to lead. */
 final class Clients {
+    private static final int IDS_PER_FRESH_START = 10;
+
     private final SimulatedCluster cluster;
     private final World world;
     private final RandomStream random;
@@ -15,6 +17,7 @@ final class Clients {
     private final int producersPerPartition;
     private final long meanGap;
     private final int maxTextBytes;
+    private int freshStarts;
     private boolean stopped;
 
     Clients(SimulatedCluster cluster) {
@@ -50,12 +53,20 @@ final class Clients {
         return stalled;
     }
 
+    /** Those that a loss has finished are replaced, if the schedule goes on checking. */
     private List<IdempotentProducer> producersOf(SimulatedPartition partition) {
-        return producers.computeIfAbsent(
-                partition.id(),
-                _ -> IntStream.range(0, producersPerPartition)
-                        .mapToObj(id -> newProducer(partition, id))
-                        .toList());
+        if (producers.get(partition.id()) instanceof List<IdempotentProducer> present
+                && !(cluster.afterLoss.covers(world.now())
+                        && partition.exists()
+                        && present.getFirst().isFinished())) {
+            return present;
+        }
+        int firstId = cluster.afterLoss.covers(world.now()) ? IDS_PER_FRESH_START * ++freshStarts : 0;
+        List<IdempotentProducer> fresh = IntStream.range(firstId, firstId + producersPerPartition)
+                .mapToObj(id -> newProducer(partition, id))
+                .toList();
+        producers.put(partition.id(), fresh);
+        return fresh;
     }
 
     private IdempotentProducer newProducer(SimulatedPartition partition, int id) {
@@ -75,7 +86,11 @@ final class Clients {
         int dice = random.nextInt(100);
         if (dice < 35) {
             IdempotentProducer producer = random.oneOf(producersOf(partition));
-            repeat(() -> producer.offer(text(), random.nextInt(1, 4)));
+            repeat(() -> {
+                String text = text();
+                int records = random.nextInt(1, 4);
+                producer.offer(cluster.texts.perhapsEnlarged(text, records), records);
+            });
             return;
         }
         List<SimulatedNode> claimants = partition.claimants();
@@ -86,7 +101,7 @@ final class Clients {
         LeaderQueries leader = partition.via(node);
         long offset = random.nextLong(leader.startOffset(), leader.nextOffset() + 1);
         if (dice < 60) {
-            repeat(() -> partition.produceVia(node, text()));
+            repeat(() -> partition.produceVia(node, cluster.texts.perhapsEnlarged(text(), 1)));
         } else if (dice < 80) {
             int maxBytes = (int) random.between(1, 20_000);
             var fetch = leader.fetch(offset, maxBytes);

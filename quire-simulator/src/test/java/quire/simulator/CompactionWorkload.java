@@ -8,8 +8,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
+import quire.model.metadata.Versions;
 import quire.partition.JournalState;
 
 /**
@@ -31,7 +33,7 @@ final class CompactionWorkload implements Workload {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("compaction");
-        this.enabled = random.chance(0.3);
+        this.enabled = random.chance(0.3) || cluster.blueprint.extras.allFeatures();
     }
 
     @Override
@@ -88,29 +90,63 @@ final class CompactionWorkload implements Workload {
 
     /** The workers have gone, and whatever they have left is spared until their queues count as abandoned. */
     private Duration timeForQueuesOf(SimulatedPartition partition) {
-        JournalState state = cluster.bucketWatch().stateAt(partition.leader(), partition.journal());
-        boolean hasJobs = state.machine(Queues.TYPE).of(partition.route().pieceId()).stream()
-                .map(QueueState::row)
-                .anyMatch(row -> row.nextOffset() < partition.history.nextOffset()
-                        || !row.unfinished().isEmpty()
-                        || !row.delays().isEmpty());
-        return hasJobs ? QUEUE_PATIENCE : Duration.ZERO;
+        return firstJobOf(partition) < partition.history.nextOffset() ? QUEUE_PATIENCE : Duration.ZERO;
     }
 
-    private static Optional<String> uncleaned(SimulatedPartition partition) {
+    /** The first offset that some queue has yet to finish. */
+    private long firstJobOf(SimulatedPartition partition) {
+        JournalState state = cluster.bucketWatch().stateAt(partition.leader(), partition.journal());
+        return state.machine(Queues.TYPE).of(partition.route().pieceId()).stream()
+                .map(QueueState::row)
+                .mapMultiToLong((row, offsets) -> {
+                    offsets.accept(row.nextOffset());
+                    row.unfinished().forEach(range -> offsets.accept(range.from()));
+                    row.delays().stretches().forEach(stretch -> offsets.accept(stretch.from()));
+                })
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * That version has no entries with which to clean around a job, or to give its queue up. A pass takes whole batches and whole
+     * earlier pieces, and doesn't end on an aborted message.
+     */
+    private long cleanableEndAtFirstVersion(SimulatedPartition partition) {
+        PartitionHistory history = partition.history;
+        long job = firstJobOf(partition);
+        if (job >= history.nextOffset()) {
+            return history.nextOffset();
+        }
+        long end = partition.earlierPieces().stream()
+                .filter(row -> row.endOffset() > job)
+                .mapToLong(SealedPiece::startOffset)
+                .findFirst()
+                .orElse(history.startOfBatchAt(job));
+        while (history.transactions.isAborted(end - 1)) {
+            end--;
+        }
+        return end;
+    }
+
+    private Optional<String> uncleaned(SimulatedPartition partition) {
         CleanupPolicy policy = partition.topic().cleanup();
         PartitionHistory history = partition.history;
         if (!policy.compacts()) {
             return Optional.empty();
         }
-        if (policy.maxLagMillis() <= LONGEST_WAIT_MILLIS && history.uncleanedOffset() < history.nextOffset()) {
+        boolean isFirstVersion = cluster.clusterVersion() == Versions.FIRST;
+        if (isFirstVersion && !partition.isServed()) {
+            return Optional.of(partition + " isn't served");
+        }
+        long end = isFirstVersion ? cleanableEndAtFirstVersion(partition) : history.nextOffset();
+        if (policy.maxLagMillis() <= LONGEST_WAIT_MILLIS && history.uncleanedOffset() < end) {
             return Optional.of(partition + " isn't cleaned beyond offset " + history.uncleanedOffset());
         }
         Collection<KeyedRecord> survivors = history.cleaning.survivorsFrom(history.startOffset());
         Collection<KeyedRecord> needed =
                 CleaningHistory.lastOfEachKey(survivors).values();
         return survivors.stream()
-                .filter(record -> record.offset() < history.cleaning.cleanedEnd() - 1)
+                .filter(record -> record.offset() < Math.min(end, history.cleaning.cleanedEnd() - 1))
                 .filter(record -> record.isTombstone() || !needed.contains(record))
                 .findFirst()
                 .map(record -> partition + " still has " + record);

@@ -58,6 +58,7 @@ final class IdempotentProducer {
 
     private final SimulatedPartition partition;
     private final World world;
+    private final long bornAt;
     private final RandomStream random;
     private final long id;
     private final Kind kind;
@@ -79,6 +80,7 @@ final class IdempotentProducer {
         this.random = world.stream("producer " + id + " of " + partition);
         this.id = id;
         this.kind = kind;
+        this.bornAt = partition.cluster.world.now();
         backOff();
     }
 
@@ -105,8 +107,8 @@ final class IdempotentProducer {
     }
 
     /** After accepted loss its sequences may be ahead of the journal's, and a real client would start afresh. */
-    private boolean isFinished() {
-        return partition.isDeleted() || !partition.keepsPromises();
+    boolean isFinished() {
+        return partition.isDeleted() || !(partition.keepsPromises() || partition.cluster.afterLoss.covers(bornAt));
     }
 
     private void sendWhatMayGo() {
@@ -185,7 +187,7 @@ final class IdempotentProducer {
     private void acknowledgeAllBefore(Batch batch, Attempt attempt) {
         List<Batch> earlier = unacknowledged.subList(0, unacknowledged.indexOf(batch));
         for (Batch each : earlier) {
-            if (!isFinished() && !partition.history.hasCommitted(each.content)) {
+            if (!isFinished() && partition.keepsPromises() && !partition.history.hasCommitted(each.content)) {
                 throw world.violation("%s stood for sequence %d, which isn't stored", attempt, each.content.sequence());
             }
             endFlight(each);

@@ -79,6 +79,7 @@ final class Invariants {
     /** Lost metadata is beyond the faults that these checks allow for. */
     void forfeitAll() {
         journals.forEach(history -> history.forfeited = true);
+        cluster.afterLoss.onLoss();
     }
 
     /** The partitions that have ever moved. */
@@ -155,6 +156,7 @@ final class Invariants {
             }
             if (change instanceof Change.RecordLoss) {
                 offsets.onLossAccepted();
+                cluster.afterLoss.onLoss();
             }
             if (change instanceof Change.PutRoute(Route route)) {
                 SimulatedPartition partition = cluster.partition(route.partitionId());
@@ -198,6 +200,7 @@ final class Invariants {
             cluster.partitions().forEach(partition -> {
                 partition.history.noteWhatIsDue();
                 partition.history.cleaning.notePolicy();
+                cluster.afterLoss.noteWhatMayGo(partition);
             });
         }
     }
@@ -470,7 +473,7 @@ final class Invariants {
                         .forEach(route -> change.accept(route.pieceId(), pieces -> pieces.onContinue(journal, route)));
             case Payload.RecordHoles(var holes) ->
                 holes.forEach(hole -> change.accept(hole.pieceId(), PieceHistory::onGap));
-            case Payload.TrimGaps(long id, long _) -> change.accept(id, PieceHistory::onGap);
+            case Payload.TrimGaps(long id, long _) -> change.accept(id, PieceHistory::onGapTrim);
             case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
             case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
             case FeaturePayload payload -> cluster.coordinators.onCommit(payload);
@@ -498,6 +501,10 @@ final class Invariants {
         }
         if (result.outcome() == Outcome.OK) {
             offsets.onAcknowledged(attempt, result.baseOffset());
+            cluster.afterLoss.onAcknowledged(attempt, result.baseOffset());
+            world.reachIf(
+                    Attempt.TEXT_AT + attempt.text().length() == BatchBytes.MAX_BYTES,
+                    Situation.LARGEST_BATCH_ACKNOWLEDGED);
         }
     }
 }

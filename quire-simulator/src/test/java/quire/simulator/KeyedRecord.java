@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,11 @@ public record KeyedRecord(long offset, int index, long timestamp, String text) {
             return text.substring(0, text.indexOf('=')) + "#" + index;
         }
         return text.length() % 23 == 0 ? null : text.charAt(0) + "#" + index;
+    }
+
+    /** Whether a batch with that text has this record's key in the same place. */
+    boolean hasKeyOf(String otherText) {
+        return Objects.equals(key(), new KeyedRecord(offset, index, timestamp, otherText).key());
     }
 
     boolean isTombstone() {

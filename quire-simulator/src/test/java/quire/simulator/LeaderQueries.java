@@ -69,6 +69,7 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                         offset,
                         led.cleanedEnd(route.pieceId()) > offset ? withPresentGaps(gaps) : gaps,
                         batches);
+                partition.cluster.afterLoss.checkRead(partition, batches);
             }
             if (!partition.keepsPromises()) {
                 return;
@@ -188,12 +189,22 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
     CompletableFuture<OptionalLong> latestOffset() {
         long startBefore = history().startOffset();
         long nextBefore = history().nextOffset();
+        long askedAt = world().now();
+        long acknowledgedSinceLoss = partition.cluster.afterLoss.acknowledgedEnd(partition);
         return node.broker().barrier().confirm(route.journal(), led).thenApply(leads -> {
             boolean confirmed =
                     leads && led.serves(route) && partition.routeAt(node).equals(route);
             long start = startOffset();
             long next = nextOffset();
             if (!partition.keepsPromises()) {
+                if (confirmed
+                        && next < acknowledgedSinceLoss
+                        && partition.cluster.afterLoss.covers(askedAt)
+                        && !partition.isDeleted()) {
+                    throw world().violation(
+                                    "%s said that %s ends at %d, before %d",
+                                    node, partition, next, acknowledgedSinceLoss);
+                }
                 return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
             }
             boolean isStale = confirmed && (start < startBefore || next < nextBefore) && !partition.isDeleted();
@@ -246,6 +257,11 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
     CompletableFuture<Optional<BatchInfo>> findTimestamp(long offset, long timestamp) {
         long end = nextOffset();
         long ceiling = led.timestampCeiling(route.pieceId());
+        if (isAnswerable()
+                && ceiling < Long.MAX_VALUE
+                && history().retainsTimestamp(Math.max(0, ceiling + 1), 0, end)) {
+            throw world().violation("%s said that no timestamp of %s is above %d", node, partition, ceiling);
+        }
         return led.findTimestamp(partition.topic(), route, offset, timestamp).thenApply(answer -> {
             if (isAnswerable()) {
                 history().checkTimestamp(node, offset, timestamp, answer, end);
@@ -264,6 +280,7 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
 
     CompletableFuture<Outcome> trim(long offset) {
         history().onTrimRequest(offset);
+        partition.cluster.afterLoss.onTrimRequest(partition, offset);
         return ((LedJournal) led).trim(partition.topic(), route, offset).thenApply(outcome -> {
             if (outcome == Outcome.OK
                     && history().startOffset() < offset

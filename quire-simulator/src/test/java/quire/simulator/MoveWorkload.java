@@ -23,7 +23,7 @@ final class MoveWorkload implements Workload {
         this.world = cluster.world;
         this.random = world.stream("moves");
         this.meanGap = random.between(40 * World.MILLI, 1500 * World.MILLI);
-        this.enabled = random.chance(0.6);
+        this.enabled = random.chance(0.6) || cluster.blueprint.extras.allFeatures();
     }
 
     /** Whether this schedule has moves at all. */

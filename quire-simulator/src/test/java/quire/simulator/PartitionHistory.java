@@ -83,6 +83,10 @@ final class PartitionHistory {
                         .toList();
     }
 
+    long startOfBatchAt(long offset) {
+        return batches.floorKey(offset);
+    }
+
     long committedAt(long offset) {
         return batches.floorEntry(offset).getValue().committedAt();
     }
@@ -205,7 +209,7 @@ final class PartitionHistory {
     /** @param end within the batch, where a cleaned one may end */
     private boolean isDue(Batch batch, long end) {
         // Journal time is in whole milliseconds, on several clocks.
-        return isExpired(batch, -5 * World.MILLI)
+        return isExpired(batch.attempt().sentAt, -5 * World.MILLI)
                 || (sizeLimit() >= 0 && bytesFrom(endOfBatchAt(end - 1)) >= sizeLimit());
     }
 
@@ -227,7 +231,7 @@ final class PartitionHistory {
         startOffset = Math.max(startOffset, newStart);
     }
 
-    private boolean isExpired(Batch batch, long margin) {
+    boolean isExpired(long sentAt, long margin) {
         long own = partition.topic().cleanup().deletes() ? partition.topic().retentionMillis() : Topic.UNLIMITED;
         long cap = partition
                 .cluster
@@ -237,11 +241,10 @@ final class PartitionHistory {
                 .tenants()
                 .limit(partition.topic().tenant(), Quota.RETENTION_MS);
         long retentionMillis = Math.min(own < 0 ? Quota.UNLIMITED : own, cap);
-        return retentionMillis != Quota.UNLIMITED
-                && world.now() - batch.attempt().sentAt >= retentionMillis * World.MILLI + margin;
+        return retentionMillis != Quota.UNLIMITED && world.now() - sentAt >= retentionMillis * World.MILLI + margin;
     }
 
-    private long sizeLimit() {
+    long sizeLimit() {
         return partition.topic().cleanup().deletes() ? partition.topic().retentionBytes() : Topic.UNLIMITED;
     }
 
@@ -257,7 +260,7 @@ final class PartitionHistory {
             return false;
         }
         long bytesAfterOldest = bytesFrom(endOfBatchAt(startOffset));
-        return isExpired(batches.lastEntry().getValue(), -horizon)
+        return isExpired(batches.lastEntry().getValue().attempt().sentAt, -horizon)
                 || (sizeLimit() >= 0 && bytesAfterOldest > sizeLimit() * 9 / 8);
     }
 
@@ -336,19 +339,24 @@ final class PartitionHistory {
                                 && batch.endOffset() > offset
                                 && new BatchBytes(batch.bytes()).maxTimestamp() >= timestamp)
                         .orElse(true);
+        if (!isRight
+                || retainsTimestamp(
+                        timestamp, offset, answer.map(BatchInfo::baseOffset).orElse(end))) {
+            throw world.violation(
+                    "%s looked for time %d from offset %d of %s, and found %s",
+                    node, timestamp, offset, partition, answer);
+        }
+    }
+
+    /** Whether a message in that range, with this timestamp or a later one, is neither trimmed nor cleaned away. */
+    boolean retainsTimestamp(long timestamp, long offset, long to) {
         long from = Math.max(offset, startOffset);
-        long to = answer.map(BatchInfo::baseOffset).orElse(end);
-        boolean hasSkipped = from < to
+        return from < to
                 && batches.subMap(batches.floorKey(from), to).values().stream()
                         .filter(batch -> new BatchBytes(batch.bytes()).maxTimestamp() >= timestamp)
                         .flatMapToLong(batch ->
                                 LongStream.range(new BatchBytes(batch.bytes()).baseOffset(), batch.endOffset()))
                         .anyMatch(each -> each >= from && each < to && cleaning.survives(each));
-        if (!isRight || hasSkipped) {
-            throw world.violation(
-                    "%s looked for time %d from offset %d of %s, and found %s",
-                    node, timestamp, offset, partition, answer);
-        }
     }
 
     /** For a partition whose metadata has been lost, so that this record of it has stopped. */
@@ -391,7 +399,7 @@ final class PartitionHistory {
             long end = batch.baseOffset() + batch.recordCount();
             if ((SimulatedFormat.isCleaned(bytes) || batch.isMarker())
                     && cleaning.wasSwappedIn(bytes)
-                    && batch.baseOffset() <= next
+                    && (batch.baseOffset() <= next || cleaning.liesBetweenCopies(next, batch.baseOffset()))
                     && next < end) {
                 world.reach(Situation.CLEANED_BATCH_READ);
                 next = end;

@@ -16,6 +16,7 @@ import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.Queues;
 import quire.feature.queues.state.Range;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
@@ -38,7 +39,7 @@ final class QueueWorkload implements Workload {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("queues");
-        this.queueCount = random.chance(0.3) ? random.nextInt(1, 3) : 0;
+        this.queueCount = random.chance(0.3) || cluster.blueprint.extras.allFeatures() ? random.nextInt(1, 3) : 0;
     }
 
     @Override
@@ -79,15 +80,19 @@ final class QueueWorkload implements Workload {
             return;
         }
         world.after(400 * World.MILLI, this::tend);
+        attachHosts();
+        if (random.oneOf(cluster.nodes()).process() instanceof NodeProcess process) {
+            queues.stream().filter(QueueHistory::hasWork).forEach(queue -> coordinate(queue, process));
+        }
+        workers.forEach(SimulatedWorker::keepWorking);
+    }
+
+    private void attachHosts() {
         for (SimulatedNode node : cluster.nodes()) {
             if (node.process() instanceof NodeProcess process && hosted.add(process)) {
                 process.broker.service(QueueDesk.class).attach(new Host(process));
             }
         }
-        if (random.oneOf(cluster.nodes()).process() instanceof NodeProcess process) {
-            queues.stream().filter(QueueHistory::hasWork).forEach(queue -> coordinate(queue, process));
-        }
-        workers.forEach(SimulatedWorker::keepWorking);
     }
 
     private void coordinate(QueueHistory queue, NodeProcess via) {
@@ -120,6 +125,39 @@ final class QueueWorkload implements Workload {
                 .filter(QueueHistory::hasWork)
                 .map(QueueHistory::describe)
                 .findFirst();
+    }
+
+    /** Retention waits for a letter that can't be written, and keeps asking, until the tenant gives up on it. */
+    @Override
+    public Optional<String> backlog() {
+        if (!queues.isEmpty()) {
+            attachHosts();
+        }
+        Optional<QueueHistory> stuck =
+                queues.stream().filter(this::mayHoldUpRetention).findFirst();
+        stuck.filter(queue -> !queue.canWriteLetters()).ifPresent(queue -> {
+            queue.giveUpOnLetters();
+            cluster.administer(new AdminCommand.ConfigureGroup(
+                    queue.group, TenantId.NONE, Map.of(), List.of(QueueSettings.DEAD_LETTER_TOPIC)));
+        });
+        return stuck.map(queue -> queue.group + " still has dying messages in " + queue.partition);
+    }
+
+    private boolean mayHoldUpRetention(QueueHistory queue) {
+        SimulatedPartition partition = queue.partition;
+        return partition.exists()
+                && partition.isServed()
+                && (partition.keepsPromises()
+                        ? partition.history.awaitsRetention(60 * World.SECOND)
+                        : !queue.canWriteLetters())
+                && cluster
+                        .bucketWatch()
+                        .stateAt(partition.leader(), partition.journal())
+                        .machine(Queues.TYPE)
+                        .of(partition.route().pieceId())
+                        .stream()
+                        .anyMatch(state ->
+                                state.group().equals(queue.group) && state.firstDyingOffset() < Long.MAX_VALUE);
     }
 
     private final class Host implements QueueHost {

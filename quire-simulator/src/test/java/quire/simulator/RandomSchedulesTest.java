@@ -17,7 +17,7 @@ class RandomSchedulesTest {
         Campaign.Result result = Campaign.run(1, 3000, threads, false);
 
         assertThat(result.failures().values()).isEmpty();
-        assertThat(result.reached()).containsOnlyKeys(Situation.values());
+        assertThat(result.reached()).containsOnlyKeys(Situation.usual());
     }
 
     @Test

@@ -27,6 +27,9 @@ final class RestorePhase {
     private final SimulatedDisk oldDisk;
     private final Set<SimulatedPartition> everCompacted = new HashSet<>();
 
+    /** By the backup's settings or the lost ones, which the nodes may bring back. The checker sees none of their later cleanings. */
+    private final Set<SimulatedPartition> stillCompacted = new HashSet<>();
+
     /** Takes the backups. */
     RestorePhase(SimulatedCluster cluster, Operator operator) {
         this.cluster = cluster;
@@ -55,6 +58,11 @@ final class RestorePhase {
         promised.stream()
                 .filter(each -> each.topic().settings().containsKey(CleanupPolicy.POLICY))
                 .forEach(everCompacted::add);
+        promised.stream()
+                .filter(each -> each.topic().cleanup().compacts()
+                        || (known.get(each) instanceof Topic then
+                                && then.cleanup().compacts()))
+                .forEach(stillCompacted::add);
         List<SimulatedPartition> unlimited = promised.stream()
                 .filter(each -> known.get(each) instanceof Topic then && hasNoLimits(then) && hasNoLimits(each.topic()))
                 .toList();
@@ -124,8 +132,12 @@ final class RestorePhase {
 
     private void check(SimulatedPartition partition, boolean keepsItsStart) {
         if (everCompacted.contains(partition)) {
-            partition.history.checkRecords(partition.readRecords(true));
+            List<KeyedRecord> read = partition.readRecords(true);
+            partition.history.checkRecords(read);
             LeaderQueries leader = partition.via(partition.leader());
+            if (!stillCompacted.contains(partition)) {
+                partition.history.cleaning.checkAllSurvivors(leader.startOffset(), read);
+            }
             partition.history.checkSurvival(leader.startOffset(), leader.nextOffset(), keepsItsStart);
             return;
         }

@@ -17,6 +17,7 @@ import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
+import quire.spi.BucketSettings;
 import quire.storage.StoreConfig;
 import quire.storage.StoreStats;
 
@@ -37,6 +38,7 @@ final class Schedule {
     private final RandomStream random;
     private final Operator operator;
     private final MoveWorkload moves;
+    private final UsageWorkload usage;
     private final List<Workload> workloads;
 
     private Schedule(long seed, @Nullable Consumer<String> trace) {
@@ -45,7 +47,8 @@ final class Schedule {
         this.random = world.stream("schedule");
         this.operator = new Operator(cluster);
         this.moves = new MoveWorkload(cluster, operator);
-        this.workloads = Workload.all(cluster, moves);
+        this.usage = new UsageWorkload(cluster);
+        this.workloads = Workload.all(cluster, moves, usage);
     }
 
     /** @param digest of all that happened */
@@ -54,7 +57,15 @@ final class Schedule {
     /** Throws at the first broken promise. */
     static Result run(long seed, @Nullable Consumer<String> trace) {
         Schedule schedule = new Schedule(seed, trace);
-        schedule.run();
+        Thread thread = Thread.currentThread();
+        Thread.UncaughtExceptionHandler usual = thread.getUncaughtExceptionHandler();
+        thread.setUncaughtExceptionHandler(
+                (_, bug) -> schedule.world.violation("a callback threw %s", bug).addSuppressed(bug));
+        try {
+            schedule.run();
+        } finally {
+            thread.setUncaughtExceptionHandler(usual);
+        }
         return new Result(schedule.world.digest(), schedule.world.reached());
     }
 
@@ -82,10 +93,27 @@ final class Schedule {
         if (dice.chance(0.4)) {
             blueprint.maxProducers = (int) dice.between(1, 20);
         }
+        addExtras(blueprint, dice);
         return blueprint;
     }
 
+    private static void addExtras(Blueprint blueprint, RandomStream dice) {
+        Extras extras = Extras.of(blueprint.seed);
+        blueprint.extras = extras;
+        if (extras.allFeatures()) {
+            blueprint.racks(dice.nextInt(2, 4)).pool(1, 1);
+        }
+        if (extras.largeMessages()) {
+            // At the usual rates, copying them would alone take longer than a recovery may.
+            blueprint.catchUpBytesPerSecond(dice.between(20_000_000, 200_000_000));
+        }
+        if (extras.firstVersion()) {
+            blueprint.unfinalised();
+        }
+    }
+
     private void run() {
+        world.note(cluster.blueprint.extras::toString);
         for (int topics = random.nextInt(1, 4); topics > 0; topics--) {
             AdminCommand.CreateTopic topic = operator.newTopic();
             cluster.createTopic(topic.name(), topic.partitions(), topic.settings());
@@ -93,6 +121,10 @@ final class Schedule {
         workloads.forEach(Workload::prepare);
         Clients clients = new Clients(cluster);
         Nemesis nemesis = new Nemesis(cluster, operator);
+        if (cluster.blueprint.extras.earlyLoss()) {
+            underLoad(() -> LossPhase.run(cluster, operator));
+            recover(clients);
+        }
         if (cluster.blueprint.journalsPerNode > 1) {
             strikeWhileBalancing(nemesis, clients);
         }
@@ -117,6 +149,8 @@ final class Schedule {
         fallSilent();
         cluster.inspector.audit();
         workloads.forEach(Workload::audit);
+        cluster.afterLoss.audit();
+        world.reachIf(cluster.blueprint.extras.allFeatures(), Situation.ALL_FEATURES_AT_ONCE);
         if (random.chance(0.1)) {
             restoreControllers(nemesis, clients);
         }
@@ -131,6 +165,7 @@ final class Schedule {
         world.runFor(3 * World.SECOND);
         recover(clients);
         phase.restore();
+        cluster.afterLoss.audit();
     }
 
     /** Skewed load, and perhaps a straggler, until the controller moves something; then faults, with the move half done. */
@@ -236,11 +271,21 @@ final class Schedule {
         // The check below looks only now and then, and mustn't take what came just before a deadline for late.
         Runnable excuseTraffic = () -> lastTraffic[0] = traffic();
         world.after(deadline[0] - world.now(), excuseTraffic);
-        // A partition goes home a minute or more after it has cooled, so that alone may come later.
+        // A change is followed by a backup, and later by the deletion of the one before. Each has its leader confirmed.
+        long moment = 3 * World.SECOND
+                + (cluster.blueprint.bucket instanceof BucketSettings bucket && bucket.backupMillis() > 0
+                        ? World.SECOND + (3 * bucket.uploadMillis() + bucket.backupMillis()) * World.MILLI
+                        : 0);
+        Runnable excuseAMoment = () -> {
+            deadline[0] = Math.max(deadline[0], world.now() + moment);
+            world.after(deadline[0] - world.now(), excuseTraffic);
+        };
+        // Only two things may come later: the ledgers' next hour, and a partition that goes home a minute or more after
+        // it has cooled.
+        world.after(usage.untilNextHour(), excuseAMoment);
         cluster.moveWatch.listen(move -> {
             if (isOfKind(move.from(), JournalKind.HOT) && isOfKind(move.to(), JournalKind.QUIET)) {
-                deadline[0] = Math.max(deadline[0], world.now() + 3 * World.SECOND);
-                world.after(deadline[0] - world.now(), excuseTraffic);
+                excuseAMoment.run();
             }
         });
         awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);

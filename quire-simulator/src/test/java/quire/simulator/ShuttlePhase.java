@@ -83,12 +83,9 @@ final class ShuttlePhase {
         // The checker stops following a partition that has been in a journal whose loss was accepted.
         long pieces = partition.keepsPromises() || !partition.isServed()
                 ? partition.pieces.count()
-                : partition
-                        .leader()
-                        .piecesOf(partition, partition.journal())
-                        .getLast()
-                        .piece()
-                        .count();
+                : partition.leader().piecesOf(partition, partition.journal()).stream()
+                        .mapToLong(held -> held.piece().count())
+                        .reduce(0, (_, last) -> last);
         return ending == Ending.CAP && pieces == Piece.MAX_PIECES;
     }
 

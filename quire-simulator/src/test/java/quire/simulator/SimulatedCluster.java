@@ -41,6 +41,8 @@ public final class SimulatedCluster {
     Build buildOfNewNodes = Build.THIS;
     final Inspector inspector;
     final MoveWatch moveWatch;
+    final MessageTexts texts;
+    final AfterLossWatch afterLoss;
     final SimulatedCoordinators coordinators = new SimulatedCoordinators(this);
     private final SimulatedNetwork network;
     private final SimulatedBucket bucket;
@@ -59,6 +61,8 @@ public final class SimulatedCluster {
         this.blueprint = blueprint;
         this.buildOfNewNodes = blueprint.build;
         this.world = new World(blueprint.seed, blueprint.trace);
+        this.texts = new MessageTexts(world, blueprint.extras);
+        this.afterLoss = new AfterLossWatch(this);
         this.invariants = new Invariants(this);
         this.network = new SimulatedNetwork(this);
         this.consensus = new Consensus(this);

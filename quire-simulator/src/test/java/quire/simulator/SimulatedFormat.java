@@ -17,6 +17,11 @@ import quire.spi.BatchFormat;
 final class SimulatedFormat implements BatchFormat {
     private static final int MAGIC_AT = 16;
 
+    /** A cleaned record has more beside its text than a written one. The largest must fit all the same, as Kafka's do. */
+    private static final int DEFLATED_CHARS = 32;
+
+    private static final String DEFLATED = "\0";
+
     static boolean isCleaned(byte[] batch) {
         return batch[MAGIC_AT] == 0;
     }
@@ -27,7 +32,7 @@ final class SimulatedFormat implements BatchFormat {
             return new ByteReader(ByteBuffer.wrap(bytes)
                             .position(BatchBytes.HEADER_BYTES)
                             .slice())
-                    .list(in -> new KeyedRecord(in.int64(), in.int32(), in.int64(), in.string()));
+                    .list(in -> new KeyedRecord(in.int64(), in.int32(), in.int64(), inflate(in.string())));
         }
         if (batch.isMarker()) {
             return List.of(new KeyedRecord(batch.endOffset() - 1, 0, batch.maxTimestamp(), ""));
@@ -36,6 +41,15 @@ final class SimulatedFormat implements BatchFormat {
         return IntStream.range(0, batch.recordCount())
                 .mapToObj(index -> new KeyedRecord(batch.baseOffset() + index, index, batch.maxTimestamp(), text))
                 .toList();
+    }
+
+    /** Texts of that length repeat one letter. */
+    private static String deflate(String text) {
+        return text.length() > 8 << 20 ? DEFLATED + text.substring(DEFLATED_CHARS) : text;
+    }
+
+    private static String inflate(String text) {
+        return text.startsWith(DEFLATED) ? text.substring(1, 2).repeat(DEFLATED_CHARS) + text.substring(1) : text;
     }
 
     @Override
@@ -130,7 +144,7 @@ final class SimulatedFormat implements BatchFormat {
                             (record, out) -> out.int64(record.offset())
                                     .int32(record.index())
                                     .int64(record.timestamp())
-                                    .string(record.text()))
+                                    .string(deflate(record.text())))
                     .toArray();
             BatchBytes batch = BatchBytes.around(
                     body,

@@ -6,6 +6,7 @@ import quire.broker.RetryContext;
 /** One transaction as its producer sees it. All that anybody learns of its outcome, in any partition, must agree. */
 public final class SimulatedTransaction {
     final RetryContext.Transaction claim;
+    final long beganAt;
     boolean wasAskedToCommit;
 
     private final SimulatedCluster cluster;
@@ -17,11 +18,17 @@ public final class SimulatedTransaction {
         this.cluster = cluster;
         this.claim = claim;
         this.name = name;
+        this.beganAt = cluster.world.now();
     }
 
     /** If not, no record of it may ever be shown, whatever has been lost. */
     boolean mayHaveCommitted() {
         return wasAskedToCommit && toldToProducer.orElse(true);
+    }
+
+    /** Whether its producer was told that it has committed. */
+    boolean wasConfirmed() {
+        return toldToProducer.orElse(false);
     }
 
     void onEndConfirmed(boolean commits) {

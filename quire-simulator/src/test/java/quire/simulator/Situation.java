@@ -1,5 +1,7 @@
 package quire.simulator;
 
+import java.util.EnumSet;
+
 /** What the schedules are meant to bring about. A campaign counts the schedules that did, so that none goes untried unseen. */
 enum Situation {
     TWO_OLD_DISKS,
@@ -65,5 +67,20 @@ enum Situation {
 
     PIECES_REPAIRED_AFTER_A_LOSS,
     EARLIER_PIECE_READ_AFTER_A_LOSS,
-    OFFSETS_JUMP_AFTER_A_LOSS
+    OFFSETS_JUMP_AFTER_A_LOSS,
+
+    ALL_FEATURES_AT_ONCE,
+    LARGEST_BATCH_ACKNOWLEDGED,
+    WRITE_AFTER_A_LOSS_READ_BACK,
+    FIRST_VERSION_TO_THE_END,
+    FIRST_VERSION_LEFT_IN_MID_RUN;
+
+    /** Those that need no {@link Extras}. */
+    static EnumSet<Situation> usual() {
+        return EnumSet.complementOf(ofExtras());
+    }
+
+    static EnumSet<Situation> ofExtras() {
+        return EnumSet.range(ALL_FEATURES_AT_ONCE, FIRST_VERSION_LEFT_IN_MID_RUN);
+    }
 }

@@ -64,17 +64,21 @@ final class TieringWorkload implements Workload {
     /** Null for a schedule without a bucket. */
     static @Nullable BucketSettings settings(long seed) {
         var dice = new RandomStream(seed, "bucket's settings");
-        if (!dice.chance(0.2)) {
+        Extras extras = Extras.of(seed);
+        if (!dice.chance(0.2) && !extras.allFeatures()) {
             return null;
         }
-        int objectBytes = (int) dice.between(1 << 10, 32 << 10);
+        // An object is read back in fractions of its usual size, which for a large message would take thousands of
+        // requests.
+        int scale = extras.largeMessages() ? 256 : 1;
+        int objectBytes = scale * (int) dice.between(1 << 10, 32 << 10);
         return new BucketSettings(
                 dice.between(100, 5000),
                 dice.between(100, 400),
                 objectBytes,
                 objectBytes / dice.nextInt(1, 8),
-                1 << 20,
-                dice.chance(0.5) ? dice.between(500, 5000) : 0);
+                scale * (1L << 20),
+                dice.chance(0.5) || extras.allFeatures() ? dice.between(500, 5000) : 0);
     }
 
     @Override
@@ -173,7 +177,12 @@ final class TieringWorkload implements Workload {
                     && catalog.topicOfPartition(piece.id()) instanceof Topic topic
                     && !topic.cleanup().compacts()
                     && (topic.retentionMillis() < 0 || topic.retentionMillis() > settings.localMillis())) {
-                return Optional.of("hasn't evicted all of " + cluster.partition(piece.id()));
+                return Optional.of("hasn't evicted offsets %d..%d of %s, of which it has uploaded those before %d"
+                        .formatted(
+                                piece.localStart(),
+                                piece.nextOffset(),
+                                cluster.partition(piece.id()),
+                                tiers.tieredOffset(piece.id())));
             }
         }
         if (!tiers.map().recent().isEmpty()

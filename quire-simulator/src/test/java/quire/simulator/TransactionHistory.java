@@ -80,6 +80,7 @@ final class TransactionHistory {
     /** For a batch of messages before the stable offset, as it was written. */
     void checkVerdict(Object reader, BatchBytes batch, boolean isShown) {
         Attempt attempt = partition.cluster.invariants.attempts().get(Attempt.numberIn(batch.array()));
+        partition.cluster.afterLoss.checkVerdict(attempt, isShown);
         boolean mayBeShown = !(attempt.content.transaction() instanceof SimulatedTransaction transaction)
                 || transaction.mayHaveCommitted();
         if ((isShown && !mayBeShown) || (partition.keepsPromises() && isShown == isAborted(batch.baseOffset()))) {

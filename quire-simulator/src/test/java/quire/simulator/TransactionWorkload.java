@@ -40,7 +40,8 @@ final class TransactionWorkload implements Workload {
     }
 
     static boolean isPartOf(long seed) {
-        return new RandomStream(seed, "has transactions").chance(0.2);
+        return new RandomStream(seed, "has transactions").chance(0.2)
+                || Extras.of(seed).allFeatures();
     }
 
     @Override
@@ -134,8 +135,11 @@ final class TransactionWorkload implements Workload {
             CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
             for (long count = random.between(1, 7); count > 0; count--) {
                 String text = Character.toString('a' + random.nextInt(26)).repeat((int) random.between(1, 300));
+                SimulatedPartition partition = random.oneOf(partitions);
+                int records = random.nextInt(1, 4);
                 all = all.thenCombine(
-                        producer.write(random.oneOf(partitions), text, random.nextInt(1, 4)), Boolean::logicalAnd);
+                        producer.write(partition, cluster.texts.perhapsEnlarged(text, records), records),
+                        Boolean::logicalAnd);
             }
             CompletableFuture<Boolean> written = all;
             if (isUnderLoad && random.chance(0.1)) {

@@ -16,7 +16,10 @@ final class UpgradeWorkload implements Workload {
     private final SimulatedCluster cluster;
     private final World world;
     private final RandomStream random;
+    private final boolean startsAtFirstVersion;
+    private final Build next;
     private final boolean isUpgrading;
+    private long notBefore;
     private boolean mayBeFinalised;
     private int run;
 
@@ -24,13 +27,28 @@ final class UpgradeWorkload implements Workload {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("upgrade");
-        this.isUpgrading = random.chance(0.25);
+        this.startsAtFirstVersion = cluster.blueprint.extras.firstVersion();
+        this.next = startsAtFirstVersion ? Build.THIS : NEXT;
+        this.isUpgrading = random.chance(startsAtFirstVersion ? 0.7 : 0.25);
+    }
+
+    /** Faults alone seldom restart every node, so most upgrades from the first version have only their last step to go. */
+    @Override
+    public void prepare() {
+        if (startsAtFirstVersion && isUpgrading && random.chance(0.8)) {
+            for (SimulatedNode node : cluster.nodes()) {
+                node.install(next);
+                node.restart();
+                cluster.healAndSettle();
+            }
+            notBefore = world.now() + random.between(World.SECOND, 10 * World.SECOND);
+        }
     }
 
     @Override
     public void start() {
         if (isUpgrading) {
-            cluster.nodes().forEach(node -> node.install(NEXT));
+            cluster.nodes().forEach(node -> node.install(next));
             keepUpgrading(++run);
         }
     }
@@ -45,24 +63,32 @@ final class UpgradeWorkload implements Workload {
             return;
         }
         world.after(random.between(World.SECOND, 5 * World.SECOND), () -> keepUpgrading(thisRun));
+        if (world.now() < notBefore) {
+            return;
+        }
         SimulatedNode node = random.oneOf(cluster.nodes());
         long behind = cluster.nodes().stream()
                 .filter(each -> each.process() instanceof NodeProcess process
-                        && !process.build().equals(NEXT))
+                        && !process.build().equals(next))
                 .count();
         if (behind <= 1 && node.process() instanceof NodeProcess process) {
             mayBeFinalised = true;
-            cluster.buildOfNewNodes = NEXT;
-            cluster.nodes().forEach(each -> each.install(NEXT));
+            cluster.buildOfNewNodes = next;
+            cluster.nodes().forEach(each -> each.install(next));
             var _ = process.broker.administer(List.of(new AdminCommand.FinaliseUpgrade()), 2000);
         } else if (!mayBeFinalised) {
-            node.install(random.chance(0.7) ? NEXT : Build.THIS);
+            node.install(random.chance(0.7) ? next : cluster.blueprint.build);
         }
     }
 
     @Override
     public void audit() {
         Versions versions = cluster.consensus.committed().versions();
+        world.reachIf(
+                startsAtFirstVersion,
+                versions.current() == Versions.FIRST
+                        ? Situation.FIRST_VERSION_TO_THE_END
+                        : Situation.FIRST_VERSION_LEFT_IN_MID_RUN);
         for (SimulatedNode node : cluster.nodes()) {
             if (node.process() instanceof NodeProcess process
                     && cluster.topology().isRegistered(process.member)

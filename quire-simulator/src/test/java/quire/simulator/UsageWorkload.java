@@ -137,6 +137,11 @@ final class UsageWorkload implements Workload {
         return clockMillis + cluster.elapsed().minus(clockSetAt).toMillis() * clockSpeed;
     }
 
+    /** In the simulation's time, at the clock's present speed. */
+    long untilNextHour() {
+        return (LedgerHour.MILLIS - fastClockMillis() % LedgerHour.MILLIS) * World.MILLI / clockSpeed;
+    }
+
     private void setClockSpeed(int speed) {
         clockMillis = fastClockMillis();
         clockSetAt = cluster.elapsed();

@@ -9,10 +9,10 @@ import java.util.Optional;
  */
 interface Workload {
     /** A feature adds a line here. */
-    static List<Workload> all(SimulatedCluster cluster, MoveWorkload moves) {
+    static List<Workload> all(SimulatedCluster cluster, MoveWorkload moves, UsageWorkload usage) {
         return List.of(
                 moves,
-                new UsageWorkload(cluster),
+                usage,
                 new QuotaWorkload(cluster),
                 new FollowerReadWorkload(cluster),
                 new UpgradeWorkload(cluster),

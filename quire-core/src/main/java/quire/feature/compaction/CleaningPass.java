@@ -1,9 +1,9 @@
 package quire.feature.compaction;
 
-import java.util.Map;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -72,7 +72,6 @@ final class CleaningPass {
     /** By piece, the limit before which the last pass found nothing new but aborted messages. */
     private final Map<Long, Long> deadEnds;
 
-
     /** An older build would drop a tombstone ahead of a spared value. So while one may yet lead, a pass ends at the first job. */
     private final boolean cleansAroundJobs;
 
@@ -80,7 +79,14 @@ final class CleaningPass {
     private long rereadBytes;
     private long writtenBytes;
 
-    CleaningPass(NodeContext node, JournalContext journal, ControlLog log, Topic topic, Route route, Partition open, Map<Long, Long> deadEnds) {
+    CleaningPass(
+            NodeContext node,
+            JournalContext journal,
+            ControlLog log,
+            Topic topic,
+            Route route,
+            Partition open,
+            Map<Long, Long> deadEnds) {
         this.node = node;
         this.host = node.cleanerHost();
         this.journal = journal;
@@ -127,7 +133,8 @@ final class CleaningPass {
         }
         return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
-                        cleanable -> rules.callsForPass(before, isDeadEnd(cleanable) ? 0 : cleanable.bytes(), jobs, queuesLimit())
+                        cleanable -> rules.callsForPass(
+                                        before, isDeadEnd(cleanable) ? 0 : cleanable.bytes(), jobs, queuesLimit())
                                 ? cleanIfQueuesAreKnown(cleanable)
                                 : WatchedFuture.completedFuture(false),
                         node.engine());
@@ -147,7 +154,8 @@ final class CleaningPass {
     }
 
     private CompletableFuture<Boolean> cleanIfQueuesAreKnown(PieceSnapshot.Cleanable cleanable) {
-        return jobs.areAllKnown(node, topic).thenCompose(areKnown -> areKnown ? clean(cleanable) : WatchedFuture.completedFuture(false));
+        return jobs.areAllKnown(node, topic)
+                .thenCompose(areKnown -> areKnown ? clean(cleanable) : WatchedFuture.completedFuture(false));
     }
 
     private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {
@@ -159,7 +167,8 @@ final class CleaningPass {
             // A copy can't end on aborted messages, so it may find that it would end where the last one did.
             boolean gainsAnything = scan.endOffset() > before.piece().cleanedEnd()
                     || rules.callsForPass(before, 0, jobs, queuesLimit());
-            deadEnds.compute(open.id(), (_, _) -> gainsAnything || scan.hasMetYoungBatch() ? null : cleanable.endOffset());
+            deadEnds.compute(
+                    open.id(), (_, _) -> gainsAnything || scan.hasMetYoungBatch() ? null : cleanable.endOffset());
             return gainsAnything ? copy(scan, survivors).thenApply(_ -> true) : WatchedFuture.completedFuture(false);
         });
     }

@@ -1,7 +1,7 @@
 package quire.feature.compaction;
 
-import java.util.HashMap;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -93,13 +93,13 @@ final class JournalCleaner implements JournalPart {
                 handoffs.forEach(handoff -> onChanged(handoff.route().pieceId(), now));
             case Payload.RestorePieces(var pieces) -> pieces.forEach(piece -> onChanged(piece.id(), now));
             case Payload.SealPieces(var ids) -> {
-ids.forEach(schedule::forget);
-ids.forEach(deadEnds::remove);
-}
+                ids.forEach(schedule::forget);
+                ids.forEach(deadEnds::remove);
+            }
             case Payload.DeletePartitions(var ids) -> {
                 ids.forEach(schedule::forget);
-ids.forEach(deadEnds::remove);
-ids.forEach(unfinishedCopies::remove);
+                ids.forEach(deadEnds::remove);
+                ids.forEach(unfinishedCopies::remove);
             }
             default -> {}
         }
@@ -146,7 +146,7 @@ ids.forEach(unfinishedCopies::remove);
     @Override
     public void onLeadershipEnded() {
         log = null;
-deadEnds.clear();
+        deadEnds.clear();
     }
 
     @Override

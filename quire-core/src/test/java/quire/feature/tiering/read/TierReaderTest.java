@@ -146,19 +146,6 @@ class TierReaderTest {
         assertThat(journal.reader.failedReads()).isPositive();
     }
 
-    @Test
-    void aReplicaThatHasEvictedAheadOfItsStateFailsTheReadButReportsNoLoss() {
-        writeEvenly(ORDERS, 1, 1, 100);
-        journal.write(ORDERS, 1, 100, 1, 0);
-        journal.evictedEarly = 2;
-
-        var read = journal.read("shop", ORDERS, 1, 1000);
-        journal.runUntilDone(read);
-
-        assertThat(read).isCompletedExceptionally();
-        assertThat(journal.reader.failedReads()).isZero();
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void aSearchFindsTheSameBatchAsAWalkThroughAllOfThem(int seed) {

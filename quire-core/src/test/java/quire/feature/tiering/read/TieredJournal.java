@@ -54,9 +54,6 @@ final class TieredJournal implements ReplicaView {
     private long sequence;
     long nowMillis = 1000;
 
-    /** The disk has let go of the offsets before this, ahead of the state. */
-    long evictedEarly;
-
     TieredJournal(int blockBytes, long memoryBytes) {
         this.blockBytes = blockBytes;
         var settings = new BucketSettings(0, 1000, 64 * blockBytes, blockBytes, memoryBytes);
@@ -177,7 +174,7 @@ final class TieredJournal implements ReplicaView {
 
     @Override
     public long localStart(long pieceId) {
-        return Math.max(evictedEarly, state.localStart(pieceId));
+        return state.localStart(pieceId);
     }
 
     @Override

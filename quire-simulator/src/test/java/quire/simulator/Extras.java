@@ -1,0 +1,26 @@
+package quire.simulator;
+
+/**
+ * What a schedule has beyond the usual. Only seeds from {@link #FIRST_SEED} on have any, so that all lower ones keep their schedules.
+ *
+ * @param checksAfterLosses whether the {@link AfterLossWatch} is on, and producers start afresh after a loss
+ * @param allFeatures moves, a bucket with backups, compaction, queues, transactions and reads from followers, all at once
+ * @param firstVersion whether the cluster starts at the first cluster version
+ * @param earlyLoss whether a journal loses acknowledged messages before the usual faults begin
+ */
+record Extras(
+        boolean checksAfterLosses,
+        boolean allFeatures,
+        boolean largeMessages,
+        boolean firstVersion,
+        boolean earlyLoss) {
+    static final long FIRST_SEED = 10_000_001;
+    static final Extras NONE = new Extras(false, false, false, false, false);
+
+    static Extras of(long seed) {
+        var dice = new RandomStream(seed, "extras");
+        return seed < FIRST_SEED
+                ? NONE
+                : new Extras(true, dice.chance(0.3), dice.chance(0.1), dice.chance(0.3), dice.chance(0.25));
+    }
+}
