@@ -17,6 +17,8 @@ import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.BatchFormat;
+import quire.spi.CleanerHost;
 
 class LogSearchTest {
     private static final Topic TOPIC = new Topic("orders", 1, 1, 0, new int[1], Map.of());
@@ -27,7 +29,7 @@ class LogSearchTest {
     void aFinishedSearchKeepsNoBatchThatItHasRead() {
         var repeat = new ProducedBatch(
                 TOPIC, new Route(0, 0, 0, 0, 0, 0), new BatchBytes(batch()), -1, RetryContext.NONE, _ -> {}, 0);
-        LogSearch search = LogSearch.forOriginal(repeat, 0, null);
+        LogSearch search = LogSearch.forOriginal(repeat, 0, CleanerHost.of(unusedFormat(), Runnable::run));
 
         search.runLeg(journalWithOneBatch(), Runnable::run).join();
         System.gc();
@@ -38,6 +40,13 @@ class LogSearchTest {
 
     private static byte[] batch() {
         return ByteBuffer.allocate(256 << 10).putInt(57, 1).array();
+    }
+
+    private BatchFormat unusedFormat() {
+        return (BatchFormat) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {BatchFormat.class}, (_, method, _) -> {
+                    throw new AssertionError(method);
+                });
     }
 
     private LedJournal journalWithOneBatch() {
