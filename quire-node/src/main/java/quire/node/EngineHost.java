@@ -62,7 +62,7 @@ import quire.storage.disk.FileDisk;
 import quire.storage.logstore.LogStore;
 
 /** Gives the engine its threads, clock, disk and links. The number of threads is fixed. */
-final class EngineHost implements Host, PeerLinks.Receiver {
+final class EngineHost implements Host {
     private static final int READER_THREADS = 4;
     private static final int TIER_THREADS = 2;
 
@@ -100,14 +100,13 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Store store;
     private final PeerLinks links;
     private final Engine engine;
-    private volatile @Nullable Voter voter;
+    private final PeerReceiver receiver;
     private volatile Supplier<List<NodeCondition>> faults = List::of;
     private volatile @Nullable KafkaServer frontEnd;
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
     private final FolderOrigin origin;
-    private final int eraAtStart;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fuse) throws IOException {
         this.config = config;
@@ -137,10 +136,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                 storeThreads,
                 random);
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
-        this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), this);
         this.controllersFile = new KnownControllersFile(config.data());
         this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data());
-        this.eraAtStart = bookmarkFile.read(store.clusterId()).era();
+int eraAtStart = bookmarkFile.read(store.clusterId()).era();
+this.receiver = new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fuse);
+this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
         links.hearOf(controllersFile.known());
         Settings settings = config.settings();
@@ -174,7 +174,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, KafkaServer server) throws IOException {
         frontEnd = server;
         faults = frontEndFaults;
-        voter = localVoter;
+        receiver.attach(localVoter);
         links.listen();
         awaitCallers(localVoter, CALLING_MILLIS / Ticks.MILLIS);
         loop.scheduleWithFixedDelay(() -> fuse.run(this::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
@@ -221,7 +221,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         engine.limitCatchUp(bytesPerSecond);
     }
 
-    Broker broker() {
+    long clusterId() {
+return store.clusterId();
+}
+
+    Engine broker() {
         return engine;
     }
 
@@ -242,114 +246,14 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         store.close();
     }
 
-    @Override
-    public void receive(Member from, Message message) {
-        if (message instanceof ToController request) {
-            toController(controller -> controller.receive(from, request));
-            if (from.node() != engine.nodeId()) {
-                engine.heardPeer();
-            }
-        } else {
-            if (message instanceof ControlMessage.Ping) {
-                toController(controller -> controller.pingedBy(from));
-            }
-            fuse.run(() -> engine.receive(from, message));
-        }
-    }
-
-    @Override
-    public void broken(Member peer) {
-        // Later, since a write can find the break in the middle of the engine's work.
-        engineThread.execute(() -> engine.onBroken(peer));
-    }
-
-    @Override
-    public void refused(int node) {
-        toController(controller -> controller.connectionRefused(node));
-    }
-
-    private void toController(Consumer<Controller> task) {
-        Voter local = voter;
-        if (local != null && local.hasSeat()) {
-            local.submit(task);
-        }
-    }
-
-    @Override
-    public void calledBy(int node, long clusterId) {
-        Voter local = voter;
-        if (local != null) {
-            local.quorum().calledBy(node, clusterId);
-            if (local.hasSeat() && clusterId() != 0 && clusterId != clusterId()) {
-                fuse.run(() -> engine.notices().onForeignCaller(node));
-            }
-        }
-    }
-
-    @Override
-    public void controllersElsewhere(Map<Long, List<Controllers.Seat>> byCluster, Set<Long> hearsay) {
-        if (voter instanceof Voter local) {
-            local.quorum().callersHaveControllers(byCluster, hearsay);
-        }
-    }
-
-    /** The same as {@link #controllers}, but for an empty disk those that its cluster has named. */
+    /** The same as {@link PeerReceiver#controllers}, but for an empty disk those that its cluster has named. */
     List<Controllers.Seat> presumedControllers() {
-        List<Controllers.Seat> known = controllers();
+        List<Controllers.Seat> known = receiver.controllers();
         return known.isEmpty() ? links.discoveredControllers() : known;
     }
 
     Optional<Address> lastAdvertisedBy(int node) {
         return links.lastAdvertisedBy(node);
-    }
-
-    @Override
-    public void foreign(int node) {
-        fuse.run(() -> engine.onForeignNode(node));
-    }
-
-    @Override
-    public long clusterId() {
-        return store.clusterId();
-    }
-
-    @Override
-    public long votersClusterId() {
-        Voter local = voter;
-        return local == null ? 0 : local.quorum().clusterId();
-    }
-
-    @Override
-    public ClusterState latestMetadata() {
-        ClusterState own = engine.cluster();
-        return voter instanceof Voter local && local.state().bookmark().isAfter(own.bookmark()) ? local.state() : own;
-    }
-
-    /** The metadata in memory may be that of controllers which have gone back, so the saved controllers count within their era. */
-    @Override
-    public EraFence.Claim claim() {
-        ClusterState latest = latestMetadata();
-        int era = latest.lineage().era().number();
-        return era > eraAtStart
-                ? new EraFence.Claim(
-                        era,
-                        latest.controllers()
-                                .idsOr(List.copyOf(config.controllers().keySet())))
-                : new EraFence.Claim(
-                        eraAtStart,
-                        controllersFile.known().stream()
-                                .map(Controllers.Seat::node)
-                                .toList());
-    }
-
-    @Override
-    public void keptOut(int node, List<Integer> controllers) {
-        fuse.run(() -> engine.notices().onKeptOut(node, controllers));
-    }
-
-    @Override
-    public void keptOutBy(int node) {
-        fuse.run(() -> engine.notices().onKeptOutBy(node));
     }
 
     long expectedCluster() {
@@ -424,17 +328,6 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public void saveControllers(List<Controllers.Seat> controllers) {
         controllersFile.keep(controllers, engine.cluster().topology().nodes().size(), maintenance);
-    }
-
-    @Override
-    public int nodeCount() {
-        return controllersFile.nodeCount();
-    }
-
-    @Override
-    public List<Controllers.Seat> controllers() {
-        List<Controllers.Seat> current = engine.cluster().controllers().voters();
-        return current.isEmpty() ? controllersFile.known() : current;
     }
 
     @Override
