@@ -23,7 +23,19 @@ Closing at once stalled librdkafka on healthy journals in every run without a qu
 but may make this one worse: a connection that lives as long as the client's back-off is replaced at once, so the client is hardly ever without it.
 The sample is too small to be sure, and we kept the pacing.
 
-The controllers can't tell a leader that is cut off with its followers from a dead one. Naming it all the same would send every client of a dead node there. We haven't tried that.
+The controllers can't tell a leader that is cut off with its followers from a dead one. Naming it all the same would send every client of a dead node there.
+
+**Guessing the leader works, but is a wrong answer.** We built it ([the patch](a-split-keeps-clients-on-one-side.patch)), and split six nodes for 30 s under ten default librdkafka producers that used both partitions.
+These waited over 10 s:
+
+| build | on the small side's partition | on the one with a new leader |
+|---|--:|--:|
+| As it is | 3 of 10 | 6 of 10 |
+| The controllers' side names a leaderless journal's preferred leader, and lists that node | 0 of 10 | 9 of 10 |
+| Besides, a leader that has stood down names one of its followers at random; two runs | 0 of 20 | 0 of 20 |
+
+The second step names several leaders for one epoch, which breaks a promise that checkers and clients rely on. The first tells every tool that an offline partition has a leader, lists a dead node, and alone helps no partition that has a quorum.
+A wait is better than a wrong answer, so neither was kept. A cure that tells no lie would have the small side give up its journals, which it mustn't when the controllers have merely lost their quorum.
 
 **Tests**, both expected to fail. `StoodDownLeaderTest.aClientThatCrossesOver…` shows the controllers' side, and `DismissalsTest.aClientThatIsServedStillHasToAsk…` the pacing.
 Neither runs a real client, and none shows the wait of Java's producers.

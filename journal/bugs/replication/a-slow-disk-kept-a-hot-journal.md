@@ -5,9 +5,11 @@
 
 **Cause.** A node with `slow_writes` kept the hot journals that had fragile writers, since those might be all that made it slow, and a change of leader could harm them. Their writes then stayed slow until an operator acted.
 
-**Fix.** It keeps them for 20 s, in which its other journals and hot partitions leave. If it is still slow then, the load is not the cause, for its followers store the same bytes promptly. A node that is demoted for its disk
+**Fix.** It keeps them for 20 s, in which its other journals and hot partitions leave. If its own flushes are still far slower than other nodes' then, the load is not the cause, for its followers store the same bytes promptly. A node that is demoted for its disk
 now also [forwards](../producers/overlapping-writes-are-forwarded.md) fragile writers' batches. Giving the journal up at once would have had a passing overload change its leader.
 
-**Cost.** Idempotent kafkajs meets one change of leader, as it does in that node's quiet journals.
+At first any node that stayed demoted lost the journal. `FragileTenantsTest` showed that this also took it from one whose link its own tenants filled, so nodes now report how long they take to flush.
+
+**Cost.** One field of `Vitals`. Idempotent kafkajs meets one change of leader, as it does in that node's quiet journals.
 
 **Test.** `NodeHealthTest.aNodeThatStaysSlowWithoutItsOtherJournals…`.

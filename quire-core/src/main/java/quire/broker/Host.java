@@ -63,6 +63,9 @@ public interface Host extends Network {
     /** The longest that want of CPU has lately held up the engine between two ticks; 0 if it isn't known. */
     long cpuWaitMicros();
 
+    /** How long the log's latest flushes took; 0 if it isn't known. */
+    long flushMicros();
+
     /** Rises by what the front end sends. */
     long bytesSentToClients();
 

@@ -22,6 +22,7 @@ import quire.protocol.NodeReport.Delay;
  * @param cpuWaitMicros the longest that want of CPU has lately held up its engine between two ticks
  * @param areRepliesQueued whether it sends clients much, and that has lately met a queue in the network
  * @param flushedBytes rises with each flush; 0 if it isn't told
+ * @param flushMicros how long its latest flushes took
  */
 public record Vitals(
         List<Echoes> echoes,
@@ -35,7 +36,8 @@ public record Vitals(
         @Since(2) List<Integer> fullLinks,
         @Since(2) long cpuWaitMicros,
         @Since(2) boolean areRepliesQueued,
-        @Since(2) long flushedBytes) {
+        @Since(2) long flushedBytes,
+        @Since(2) long flushMicros) {
 
     /**
      * @param micros their round trips, in all
@@ -68,7 +70,8 @@ public record Vitals(
                 .list(fullLinks, (item, o) -> o.int32(item))
                 .int64(cpuWaitMicros)
                 .bool(areRepliesQueued)
-                .int64(flushedBytes);
+                .int64(flushedBytes)
+                .int64(flushMicros);
     }
 
     static Vitals read(ByteReader in) {
@@ -84,6 +87,7 @@ public record Vitals(
                 in.list(ByteReader::int32),
                 in.int64(),
                 in.bool(),
+                in.int64(),
                 in.int64());
     }
 }

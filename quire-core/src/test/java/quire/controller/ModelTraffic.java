@@ -225,6 +225,7 @@ final class ModelTraffic {
                 List.of(),
                 0,
                 queueMicros > 0,
+                0,
                 0);
     }
 

@@ -3,7 +3,6 @@ package quire.node;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,27 +10,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.engine.Engine;
-import quire.controller.Controller;
 import quire.feature.tiering.bucket.BucketService;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
 import quire.kafka.batch.KafkaBatchFormat;
 import quire.model.Message;
 import quire.model.Ticks;
-import quire.model.ToController;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.model.metadata.Build;
-import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
 import quire.model.metadata.MetadataPosition;
@@ -47,9 +41,7 @@ import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
 import quire.pacing.Cadence;
 import quire.pacing.EngineLoop;
-import quire.peer.EraFence;
 import quire.peer.PeerLinks;
-import quire.protocol.ControlMessage;
 import quire.security.Tls;
 import quire.spi.BucketHost;
 import quire.spi.CleanerHost;
@@ -97,6 +89,7 @@ final class EngineHost implements Host {
     private final FreezeMeter freezes;
     private final SchedulerHints hints = new SchedulerHints();
     private final StarvationMeter starvation = new StarvationMeter();
+    private final FlushMeter flushes = new FlushMeter();
     private final Store store;
     private final PeerLinks links;
     private final Engine engine;
@@ -138,9 +131,10 @@ final class EngineHost implements Host {
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.controllersFile = new KnownControllersFile(config.data());
         this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data());
-int eraAtStart = bookmarkFile.read(store.clusterId()).era();
-this.receiver = new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fuse);
-this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
+        int eraAtStart = bookmarkFile.read(store.clusterId()).era();
+        this.receiver = new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fuse);
+        this.links =
+                new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
         links.hearOf(controllersFile.known());
         Settings settings = config.settings();
@@ -201,8 +195,8 @@ this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls,
     }
 
     private void review() {
-
         StoreStats stats = store.stats();
+        flushes.note(stats.flushLatency());
         if (!isPreparedForBacklogs && stats.usedBytes() > BACKLOG_BYTES) {
             isPreparedForBacklogs = true;
             FileDisk.prepareForBacklogs();
@@ -222,8 +216,8 @@ this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls,
     }
 
     long clusterId() {
-return store.clusterId();
-}
+        return store.clusterId();
+    }
 
     Engine broker() {
         return engine;
@@ -401,6 +395,11 @@ return store.clusterId();
     @Override
     public long cpuWaitMicros() {
         return starvation.longestWaitMicros();
+    }
+
+    @Override
+    public long flushMicros() {
+        return flushes.meanMicros();
     }
 
     @Override

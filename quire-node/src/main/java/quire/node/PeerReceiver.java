@@ -1,65 +1,25 @@
 package quire.node;
 
-import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Broker;
-import quire.broker.Host;
 import quire.broker.engine.Engine;
 import quire.controller.Controller;
-import quire.feature.tiering.bucket.BucketService;
-import quire.kafka.KafkaConfig;
-import quire.kafka.KafkaServer;
-import quire.kafka.batch.KafkaBatchFormat;
 import quire.model.Message;
-import quire.model.Ticks;
 import quire.model.ToController;
-import quire.model.WatchedFuture;
-import quire.model.metadata.Address;
-import quire.model.metadata.Build;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
-import quire.model.metadata.MetadataPosition;
-import quire.model.metadata.NodeCondition;
-import quire.model.metadata.NodeInfo;
-import quire.model.metadata.Topology;
 import quire.node.config.NodeConfig;
-import quire.node.config.Settings;
-import quire.node.disk.CatalogFile;
-import quire.node.disk.ClusterVersionFile;
-import quire.node.disk.FolderOrigin;
 import quire.node.disk.KnownControllersFile;
-import quire.node.disk.MetadataPositionFile;
-import quire.pacing.Cadence;
-import quire.pacing.EngineLoop;
 import quire.peer.EraFence;
 import quire.peer.PeerLinks;
 import quire.protocol.ControlMessage;
-import quire.security.Tls;
-import quire.spi.BucketHost;
-import quire.spi.CleanerHost;
-import quire.spi.EngineConfig;
 import quire.storage.Store;
-import quire.storage.StoreConfig;
-import quire.storage.StoreStats;
-import quire.storage.StoreThreads;
-import quire.storage.disk.FileDisk;
-import quire.storage.logstore.LogStore;
 
 /** Passes what the links hear to the engine or the voter, and tells the links what those two know of the cluster. */
 final class PeerReceiver implements PeerLinks.Receiver {
@@ -73,7 +33,14 @@ final class PeerReceiver implements PeerLinks.Receiver {
     private volatile @Nullable Voter voter;
 
     /** @param engine not asked until the links listen */
-    PeerReceiver(NodeConfig config, Supplier<Engine> engine, Executor engineThread, Store store, KnownControllersFile controllersFile, int eraAtStart, FatalErrorHandler fuse) {
+    PeerReceiver(
+            NodeConfig config,
+            Supplier<Engine> engine,
+            Executor engineThread,
+            Store store,
+            KnownControllersFile controllersFile,
+            int eraAtStart,
+            FatalErrorHandler fuse) {
         this.config = config;
         this.engine = engine;
         this.engineThread = engineThread;
@@ -197,7 +164,6 @@ final class PeerReceiver implements PeerLinks.Receiver {
         List<Controllers.Seat> current = engine.get().cluster().controllers().voters();
         return current.isEmpty() ? controllersFile.known() : current;
     }
-
 
     @Override
     public void fail(String reason) {

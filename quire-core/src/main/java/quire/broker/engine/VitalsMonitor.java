@@ -126,6 +126,7 @@ final class VitalsMonitor implements NodeService {
                         : List.of(),
                 tellsOfOverload ? host.cpuWaitMicros() : 0,
                 tellsOfOverload && host.areRepliesQueued(),
-                tellsOfOverload ? loggedBytes : 0);
+                tellsOfOverload ? loggedBytes : 0,
+                tellsOfOverload ? host.flushMicros() : 0);
     }
 }

@@ -17,6 +17,6 @@ public interface LeadershipLoad {
     /** Whether the journal has writers that a change of leader may harm. */
     boolean isPinned(JournalRow journal);
 
-    /** Whether the node is still demoted though it has had time to shed all the load that may leave it. */
+    /** Whether the node's disk is still slow, though it has had time to shed load. Unlike a full link, that wouldn't follow a journal to its next leader. */
     boolean staysSlow(int node);
 }

@@ -109,8 +109,10 @@ public final class HealthTable {
                 && lateness.isAtFault;
     }
 
-    public boolean hasLongBeenDemoted(int node) {
-        return charts.get(node) instanceof NodeChart chart && chart.hasLongBeenDemoted();
+    public boolean hasLongHadSlowDisk(int node, Topology topology) {
+        return charts.get(node) instanceof NodeChart chart
+                && chart.hasLongBeenDemoted()
+                && readings.hasSlowDisk(node, topology);
     }
 
     /** @param topology as committed */

@@ -146,6 +146,12 @@ final class Readings {
         return (micros + NEGLIGIBLE_MICROS) / (othersMicros + NEGLIGIBLE_MICROS);
     }
 
+    boolean hasSlowDisk(int id, Topology topology) {
+        double usualMicros = usual(others(latest, id, topology).mapToDouble(Vitals::flushMicros));
+        return latest.get(id) instanceof Vitals own
+                && own.flushMicros() > FAR_WORSE * usualMicros + WRITE_MARGIN_MICROS;
+    }
+
     /** Against the median, so that disks which hang together don't hide each other. */
     boolean hasStalledDisk(int id, Topology topology) {
         return latest.get(id) instanceof Vitals own

@@ -177,7 +177,7 @@ public final class MovePolicy implements BalancingPolicy {
 
     @Override
     public boolean staysSlow(int node) {
-        return health.hasLongBeenDemoted(node);
+        return health.hasLongHadSlowDisk(node, state.topology());
     }
 
     private void choosePreferredLeaders(PendingCommit pending, boolean calm, boolean mayMovePinned) {
