@@ -14,7 +14,7 @@ public final class OverdueLetters {
                 && part.led() instanceof LedQueues led) {
             for (QueueState queue : led.committed().of(pieceId)) {
                 allowed = Math.min(allowed, queue.firstDyingOffset());
-                if (led.find(pieceId, queue.group()) instanceof ActiveQueue active) {
+                if (led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.refresh() != null) {
                     allowed = Math.min(allowed, active.deliveries.dying().firstOffset());
                     active.overdueBefore = dueOffset;
                 }

@@ -12,6 +12,12 @@ import quire.spi.NodeContext;
 
 /** Keeps retention from taking a message that awaits its dead letter. */
 record AwaitedLetters(NodeContext node, JournalContext journal, Network network) {
+    /** For a partition that is due. If so, there is nothing to search for. */
+    boolean holdAllOf(Partition open) {
+        long start = open.firstRetainedOffset();
+        return OverdueLetters.noteDueBefore(node, journal.id(), open.id(), start + 1) <= start;
+    }
+
     /** Whether a trim that is due may be made. If not, the partition is trimmed up to that message instead, and stays due. */
     boolean allowTrim(long pieceId, long startOffset, ControlLog log) {
         long allowed = OverdueLetters.noteDueBefore(node, journal.id(), pieceId, startOffset);

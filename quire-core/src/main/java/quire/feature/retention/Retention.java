@@ -180,7 +180,7 @@ public final class Retention implements JournalPart {
                 continue;
             }
             earlier.free(partition, node.part(journal.id(), BackupPart.class));
-            if (schedule.trimDueMillis(partition) <= now) {
+            if (schedule.trimDueMillis(partition) <= now && !letters.holdAllOf(partition)) {
                 RetentionLimits limits = RetentionLimits.of(topic, catalog);
                 if (partition.piece().oldestRetained() == null) {
                     TrimPoint point = TrimPoint.by(replica, partition, partition.startOffset(), limits, now);

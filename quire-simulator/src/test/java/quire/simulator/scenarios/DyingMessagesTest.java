@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.feature.retention.TrimMessage;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +32,10 @@ class DyingMessagesTest extends QueueStory {
 
         retainBriefly();
         assertThat(jobs.startOffset()).isOne();
+        var searches = cluster.network().hold(sent -> sent.message() instanceof TrimMessage);
+        cluster.runFor(ofSeconds(5));
+        assertThat(searches.size()).isZero();
+        searches.deliver();
 
         SimulatedPartition letters = createLetters();
         cluster.runFor(ofSeconds(10));

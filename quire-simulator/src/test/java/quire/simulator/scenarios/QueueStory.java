@@ -36,7 +36,7 @@ abstract class QueueStory {
         startOn(SimulatedCluster.withNodes(4));
     }
 
-    void startOn(Blueprint blueprint) {
+    final void startOn(Blueprint blueprint) {
         cluster = blueprint.start();
         jobs = cluster.createPartition("jobs");
         jobs.fill(3);
