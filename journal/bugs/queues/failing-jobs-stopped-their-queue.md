@@ -16,8 +16,14 @@ Replicas cut a bundle by moving its bounds, and never compress, since zlib's out
 | A bitmap for each block of offsets | One failure in 10,000 still costs a block each |
 | Keep the bundles on disk | No limit at all, but moves, catching up, backups and restores would each have to carry another kind of piece. Not built |
 
+**What the fix broke at first**, by an independent test of the change:
+
+- A queue is loaded anew after its last worker leaves, and forgot which 32 had left the line. So with short-lived workers only the first of each 32 ever came. The row's due times now say whose turn it is.
+- Dying jobs left their bundles in the order of their deaths. At a quota, younger ones that weren't overdue so kept the overdue ones in, and the tenant stayed full. The oldest now leave first.
+- A job with a back-off of seconds could share a bundle with one of hours, or wait behind it. Bundles now hold similar back-offs, and open by their due times.
+
 **What stays.** Memory is still bounded. A tenant's 2 MiB in a journal hold about 11 million neighbouring jobs, or some hundreds of thousands that lie far apart. Beyond that new jobs wait, and none is lost.
 
-**Cost.** A bundled job can come up to two back-offs late. Two fields from cluster version 2, so nothing is bundled until an upgrade is finalised.
+**Cost.** A bundled job can come several back-offs late. Two fields from cluster version 2, so nothing is bundled until an upgrade is finalised.
 
 **Tests.** `BundlesTest`, `QueueTest.anyNumberOfMessages…`, `DyingMessagesTest.bundledMessages…` and `CompactedQueueTest.bundledJobsStay…`.

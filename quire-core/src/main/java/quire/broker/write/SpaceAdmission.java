@@ -1,10 +1,9 @@
 package quire.broker.write;
 
-import java.util.function.Supplier;
-import quire.spi.HeapRoom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.capacity.ArchivePace;
 import quire.broker.capacity.QuietReserve;
@@ -15,11 +14,11 @@ import quire.model.Headroom;
 import quire.model.Network;
 import quire.model.Outcome;
 import quire.model.metadata.ClusterState;
-import quire.model.metadata.HeapLimits;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 import quire.partition.JournalState;
 import quire.protocol.StoredBytesMessage;
+import quire.spi.HeapRoom;
 import quire.spi.Inbox;
 import quire.spi.NodeService;
 import quire.spi.PeerCalls;
@@ -27,7 +26,6 @@ import quire.spi.ReadBarrier;
 
 /** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
 public final class SpaceAdmission implements NodeService {
-    private final ClusterState cluster;
     private final IntFunction<@Nullable JournalState> held;
     private final Tenants tenants;
     private final StoredBytesCensus census;
@@ -53,7 +51,8 @@ public final class SpaceAdmission implements NodeService {
             IntPredicate mayHoldUnappliedTrim,
             Network network,
             PeerCalls calls,
-            ReadBarrier barrier, Supplier<HeapRoom> heap) {
+            ReadBarrier barrier,
+            Supplier<HeapRoom> heap) {
         TenantBytes local = new TenantBytes(
                 cluster.catalog(),
                 journal -> inSync.apply(journal) instanceof JournalState state
@@ -61,7 +60,6 @@ public final class SpaceAdmission implements NodeService {
                         ? state
                         : null,
                 leads);
-        this.cluster = cluster;
         this.held = held;
         this.tenants = cluster.catalog().tenants();
         this.census = new StoredBytesCensus(self, local, cluster::topology, network, calls);
@@ -70,7 +68,7 @@ public final class SpaceAdmission implements NodeService {
                 new TenantBytes(cluster.catalog(), inSync, leads), tenant -> holdsMost(tenant, cluster, held));
         this.pace = new ArchivePace(cluster);
         this.barrier = barrier;
-this.heap = heap;
+        this.heap = heap;
     }
 
     /**

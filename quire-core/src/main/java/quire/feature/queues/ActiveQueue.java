@@ -1,17 +1,14 @@
 package quire.feature.queues;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.Window;
@@ -32,8 +29,8 @@ final class ActiveQueue {
     final String tenant;
     final QueueState committed;
     final Deliveries deliveries;
-final Verdicts verdicts;
-final UpdateWriter writer = new UpdateWriter(this);
+    final Verdicts verdicts;
+    final UpdateWriter writer = new UpdateWriter(this);
 
     /** Belongs to {@link LedQueues#wakeBy}. */
     long deadlineMillis = Deliveries.NEVER;
@@ -75,9 +72,9 @@ final UpdateWriter writer = new UpdateWriter(this);
         stir();
     }
 
-boolean has(QueueWorker worker) {
-return workers.contains(worker);
-}
+    boolean has(QueueWorker worker) {
+        return workers.contains(worker);
+    }
 
     boolean hasWorkers() {
         return !workers.isEmpty();
@@ -256,7 +253,7 @@ return workers.contains(worker);
             return;
         }
         if (led.node.isFinalised()) {
-            deliveries.bundleFailing(this::isShortOfRoom);
+            deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
         }
         if (committed.hasDying()) {
             deadLetters = Objects.requireNonNullElseGet(deadLetters, () -> new DeadLetters(this));

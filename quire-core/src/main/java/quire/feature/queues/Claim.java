@@ -26,6 +26,10 @@ public final class Claim {
     final int maxMessages;
     final boolean mayWait;
     final long arrivalMoment;
+
+    /** Whether its fetch has claimed before, and so may have waited while its application got messages elsewhere. */
+    boolean isRepeat;
+
     private final CompletableFuture<Grant> grant = new WatchedFuture<>();
 
     /**
@@ -37,6 +41,11 @@ public final class Claim {
         this.maxMessages = maxMessages;
         this.mayWait = mayWait;
         this.arrivalMoment = arrivalMoment;
+    }
+
+    /** Before it is handed in. */
+    public void markAsRepeat() {
+        isRepeat = true;
     }
 
     public boolean mayWait() {

@@ -37,6 +37,9 @@ final class DeadLetters {
     /** After a failure the next try begins further on, so that a message which can't be copied holds up no other. */
     private long fromOffset;
 
+    /** But only after every other failure, since retention may be waiting for the first. */
+    private boolean beginsFurtherOn;
+
     private String problem = "";
 
     DeadLetters(ActiveQueue queue) {
@@ -64,8 +67,9 @@ final class DeadLetters {
         messages.refill(queue.room() / 2);
         boolean drops = queue.deliveries.settings().deadLetterTopic().isEmpty();
         long readable = target() == null ? 0 : queue.readableFrom(piece, messages.firstLooseOffset());
-        List<Range> dying = dyingFrom(Math.max(readable, fromOffset));
-        List<Range> due = dying.isEmpty() && fromOffset > readable ? dyingFrom(readable) : dying;
+        long from = beginsFurtherOn ? Math.max(readable, fromOffset) : readable;
+        List<Range> dying = dyingFrom(from);
+        List<Range> due = dying.isEmpty() && from > readable ? dyingFrom(readable) : dying;
         if (!due.isEmpty()) {
             isBurying = true;
             if (drops) {
@@ -213,7 +217,9 @@ final class DeadLetters {
             problem = "";
         } else {
             problem = "dead letters wait: " + QueueNode.wordsFor(failure);
-            fromOffset = tried.getFirst().from() + 1;
+            fromOffset =
+                    Math.max(beginsFurtherOn ? 0 : fromOffset, tried.getFirst().from() + 1);
+            beginsFurtherOn = !beginsFurtherOn;
             node.counters.deadLetterFailures.increment();
         }
         queue.stir();

@@ -16,7 +16,7 @@ public final class OverdueLetters {
                 allowed = Math.min(allowed, queue.firstDyingOffset());
                 if (led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.refresh() != null) {
                     allowed = Math.min(allowed, active.deliveries.dying().firstOffset());
-                    active.overdueBefore = dueOffset;
+                    active.overdueBefore = Math.max(active.overdueBefore, dueOffset);
                 }
             }
         }

@@ -90,8 +90,8 @@ public final class QueueService implements QueueDesk {
                     node.isolation.add(worker);
                 }
                 worker.claim = claim;
-                if (!node.isolation.tryContinue(worker, claim)) {
-                    serve(worker, claim, true);
+                if (claim.isRepeat || !node.isolation.tryContinue(worker, claim)) {
+                    serve(worker, claim, !claim.isRepeat);
                 }
             }
         });

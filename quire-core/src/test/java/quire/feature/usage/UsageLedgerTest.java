@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.usage.UsageEntry.BillPiece;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageEntry.Report;
@@ -83,6 +84,20 @@ class UsageLedgerTest {
         write(1, 50);
 
         assertThat(charges()).containsExactly(new Charge(ACME, new Traffic(100, 0, 0)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A deleted tenant's totals are kept nowhere else", withExceptions = AssertionError.class)
+    void aPayerWhoseHoursHaveAllBeenArchivedTakesNoMemory() {
+        apply(new UsageEntry.StartHour(1));
+        apply(new BillPiece(1, ACME));
+        write(1, 100);
+        ledger.onDeleted(1, 0);
+
+        apply(new UsageEntry.StartHour(24 * 500));
+        apply(new UsageEntry.DropHours(1));
+
+        assertThat(charges()).isEmpty();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.feature.retention.TrimMessage;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Totals;
+import quire.feature.retention.TrimMessage;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantCommand;
@@ -86,6 +86,25 @@ class DyingMessagesTest extends QueueStory {
         cluster.runFor(ofSeconds(20));
 
         assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).totals()).isEqualTo(new Totals(0, 3000, 0, 0));
+    }
+
+    @Test
+    void overdueLettersLeaveTheirBundlesThoughYoungerOnesDiedFirst() {
+        createLetters();
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "letters");
+        jobs.fill(997);
+        limitTo(500_000);
+        take(worker, 1000);
+        say(400, 1000, Acknowledgement.Type.REJECT);
+        cluster.runFor(ofSeconds(3));
+        say(0, 400, Acknowledgement.Type.REJECT);
+        cluster.runFor(ofSeconds(3));
+
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                jobs.topic().number(), Map.of(Topic.RETENTION_BYTES, "400000"), List.of()));
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).totals()).isEqualTo(new Totals(0, 1000, 0, 0));
     }
 
     private void rejectTheSecond() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
@@ -117,6 +118,30 @@ class LastDeliveryTest extends QueueStory {
                         .limit(310)
                         .flatMap(List::stream))
                 .containsExactly("0#2");
+        reconnect();
+
+        assertThat(dropped()).isZero();
+    }
+
+    @Test
+    void fetchThatClaimsAgainGetsNoLastDelivery() {
+        reconnect();
+        var repeat = new Claim(List.of(jobs.id()), 9, false, 0);
+        repeat.markAsRepeat();
+
+        desk().claim(worker, repeat);
+
+        assertThat(cluster.await(repeat.grant()).loans()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It sends just what a worker does that the message has ended",
+            withExceptions = AssertionError.class)
+    void idleWorkerThatClosesAsALastDeliveryArrivesKillsNothing() {
+        reconnect();
+        take(worker, 9);
+
         reconnect();
 
         assertThat(dropped()).isZero();

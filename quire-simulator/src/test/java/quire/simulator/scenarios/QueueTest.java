@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueBudget;
@@ -128,9 +129,9 @@ class QueueTest extends QueueStory {
         for (int delivery = 5; delivery <= 8; delivery++) {
             assertThat(takeAndLeave()).isEmpty();
             cluster.runFor(ofSeconds(65));
-            for (int offset = 0; offset < 3; offset++) {
-                assertThat(takeAndLeave()).containsExactly(offset + "#" + delivery);
-            }
+            assertThat(Stream.generate(this::takeAndLeave).limit(3))
+                    .containsExactlyInAnyOrder(
+                            List.of("0#" + delivery), List.of("1#" + delivery), List.of("2#" + delivery));
         }
 
         QueueStatus status = order("g", 0, QueueOrder.Verb.DESCRIBE);

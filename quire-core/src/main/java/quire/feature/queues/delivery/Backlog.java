@@ -48,10 +48,10 @@ final class Backlog {
         waiting.remove(from, to);
     }
 
-    List<Range> removeAll() {
+    List<Range> removeAll(long nowMillis) {
         List<Range> all = new ArrayList<>();
         ready.remove(0, Long.MAX_VALUE)
-                .forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), 0)));
+                .forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), nowMillis)));
         waiting.remove(0, Long.MAX_VALUE)
                 .forEach(run -> all.add(new Range(
                         run.from(),

@@ -1,22 +1,29 @@
 package quire.feature.queues.delivery;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import quire.feature.queues.state.Bundle;
 import quire.feature.queues.state.Bundles;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
 
-/** Messages that wait in {@link Bundle}s, first in and first out. In the row they stop being ranges as they join, and are admitted again as they leave. */
+/** Messages that wait in {@link Bundle}s. In the row they stop being ranges as they join, and are admitted again as they leave. */
 final class BundleLine {
     /** So many join or leave at a time, at least. */
     static final int STEP = 32;
 
     /** Fewer than this keep their own due times, while there is room. */
     private static final int FEW = 256;
+
+    private static final int MAX_SEARCHED_BUNDLES = 32;
 
     final Bundles bundles = new Bundles();
     private final PendingChanges changes;
@@ -31,35 +38,44 @@ final class BundleLine {
     }
 
     long dueMillis() {
-        return bundles.isEmpty() ? Deliveries.NEVER : bundles.all().getFirst().dueMillis();
+        return bundles.isEmpty() ? Deliveries.NEVER : bundles.firstDue().dueMillis();
     }
 
-    /** They fill up the last bundle, unless that is also the first, which would then never have its turn. */
-    void addAll(List<Range> ranges) {
+    /** @param laneOf messages share a bundle, and so a due time, only if it gives them the same number */
+    void addAll(List<Range> ranges, ToIntFunction<Range> laneOf) {
         ranges.forEach(range -> changes.add(Range.finished(range.from(), range.to(), Fate.SKIPPED)));
-        Deque<Range> left = new ArrayDeque<>(ranges);
-        while (!left.isEmpty()) {
-            boolean fillsLast =
-                    bundles.all().size() > 1 && bundles.all().getLast().count() < Bundle.MAX_MESSAGES;
-            List<Range> joined =
-                    new ArrayList<>(fillsLast ? bundles.all().getLast().ranges() : List.of());
-            joined.addAll(takeFirst(left, Bundle.MAX_MESSAGES - Range.countOf(joined)));
-            joined.sort(Comparator.comparingLong(Range::from));
-            put(Bundle.of(fillsLast ? bundles.all().getLast().number() : changes.nextBundleNumber(), joined));
-        }
+        ranges.stream()
+                .collect(groupingBy(laneOf::applyAsInt, TreeMap::new, toCollection(ArrayDeque::new)))
+                .forEach((lane, left) -> {
+                    // Not the lane's only bundle, which would never have its turn.
+                    List<Bundle> latest = bundles.all().reversed().stream()
+                            .limit(MAX_SEARCHED_BUNDLES)
+                            .filter(bundle -> laneOf.applyAsInt(bundle.ranges().getFirst()) == lane)
+                            .limit(2)
+                            .toList();
+                    if (latest.size() == 2 && latest.getFirst().count() < Bundle.MAX_MESSAGES) {
+                        fill(latest.getFirst().number(), latest.getFirst().ranges(), left);
+                    }
+                    while (!left.isEmpty()) {
+                        fill(changes.nextBundleNumber(), List.of(), left);
+                    }
+                });
     }
 
-    /** Up to so many messages of the first bundle. */
-    List<Range> poll(long most) {
-        if (bundles.isEmpty()) {
-            return List.of();
-        }
-        Bundle first = bundles.all().getFirst();
-        List<Range> taken = takeFirst(new ArrayDeque<>(first.ranges()), most);
-        put(first.within(taken.getLast().to(), Long.MAX_VALUE));
+    private void fill(long number, List<Range> held, Deque<Range> more) {
+        List<Range> joined = new ArrayList<>(held);
+        joined.addAll(takeFirst(more, Bundle.MAX_MESSAGES - Range.countOf(held)));
+        joined.sort(Comparator.comparingLong(Range::from));
+        put(Bundle.of(number, joined));
+    }
+
+    /** Up to so many of a bundle's first messages. They have no due time any more. */
+    List<Range> takeFrom(Bundle bundle, long most) {
+        List<Range> taken = takeFirst(new ArrayDeque<>(bundle.ranges()), most);
+        put(bundle.within(taken.getLast().to(), Long.MAX_VALUE));
         for (Range range : taken) {
             changes.add(new Range(range.from(), range.to(), Fate.ADMITTED, 0, 0));
-            changes.add(range);
+            changes.add(new Range(range.from(), range.to(), range.fate(), range.deliveries(), 0));
         }
         return taken;
     }

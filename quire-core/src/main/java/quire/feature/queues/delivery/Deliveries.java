@@ -59,6 +59,7 @@ public final class Deliveries {
         this.delays = row.delays();
         row.unfinished().forEach(range -> place(range, true, nowMillis));
         row.bundles().forEach(bundle -> (bundle.isDying() ? dying.line : failing.line).bundles.put(bundle));
+        failing.resumeTurns(row.unfinished());
     }
 
     public void configure(QueueSettings latest) {
@@ -128,9 +129,9 @@ public final class Deliveries {
     }
 
     /** Puts the messages that keep failing into bundles, if they are many. */
-    public void bundleFailing(BooleanSupplier isShortOfRoom) {
+    public void bundleFailing(BooleanSupplier isShortOfRoom, long nowMillis) {
         if (failing.backlog.count() >= BundleLine.STEP) {
-            failing.bundleIfMany(isShortOfRoom.getAsBoolean());
+            failing.bundleIfMany(isShortOfRoom.getAsBoolean(), settings, nowMillis);
         }
     }
 
@@ -265,7 +266,8 @@ public final class Deliveries {
                 || run.value().lease().isIsolated();
         long backoffMillis =
                 settings.backoffMillisAfter(deliveries, failure == Failure.LEFT, run.from() + 31 * nowMillis);
-        long dueMillis = backoffMillis == 0 ? 0 : nowMillis + backoffMillis;
+        long dueMillis =
+                backoffMillis == 0 && deliveries < QueueSettings.USUAL_DELIVERIES ? 0 : nowMillis + backoffMillis;
         change(
                 counts && settings.isLast(deliveries)
                         ? new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0)

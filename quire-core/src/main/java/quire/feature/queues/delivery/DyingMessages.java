@@ -1,7 +1,9 @@
 package quire.feature.queues.delivery;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import quire.feature.queues.state.Bundle;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
@@ -67,16 +69,18 @@ public final class DyingMessages {
         for (OffsetMap.Run<Death> run : loose.runs()) {
             kept += run.count();
             if (kept >= BundleLine.STEP) {
-                line.addAll(remove(run.to() - (kept - BundleLine.STEP), Long.MAX_VALUE));
+                line.addAll(remove(run.to() - (kept - BundleLine.STEP), Long.MAX_VALUE), _ -> 0);
                 return;
             }
         }
     }
 
-    /** If few are loose, it takes more from the bundles: as many as there is room for, or else a few. */
+    /** Takes the oldest out of their bundle, if few are loose or only younger ones: as many as there is room for, or else a few. */
     public void refill(long room) {
-        if (loose.count() < BundleLine.STEP) {
-            line.poll(Math.max(BundleLine.STEP, room)).forEach(this::add);
-        }
+        line.bundles.all().stream()
+                .min(Comparator.comparingLong(Bundle::from))
+                .filter(oldest -> loose.count() < BundleLine.STEP || oldest.from() < firstLooseOffset())
+                .ifPresent(oldest ->
+                        line.takeFrom(oldest, Math.max(BundleLine.STEP, room)).forEach(this::add));
     }
 }

@@ -1,7 +1,10 @@
 package quire.feature.queues.delivery;
 
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.OffsetMap;
+import quire.feature.queues.state.Range;
 
 /** The messages that keep failing, and that no worker has. A few take turns by offset. Many go round: from the backlog into bundles, and from there to the front. */
 final class FailingMessages {
@@ -17,6 +20,21 @@ final class FailingMessages {
     FailingMessages(PendingChanges changes, long nowMillis) {
         this.line = new BundleLine(changes);
         this.nowMillis = nowMillis;
+    }
+
+    /** A queue is loaded anew whenever it has had no worker, so the row's due times must say whose turn it is. The front has none. */
+    void resumeTurns(List<Range> unfinished) {
+        List<Range> ready = unfinished.stream()
+                .filter(range -> backlog.ready.firstWithin(range.from(), range.to()) != null)
+                .sorted(Comparator.comparingLong(Range::dueMillis))
+                .toList();
+        nextOffset = ready.isEmpty() ? 0 : ready.getFirst().from();
+        for (Range range : ready) {
+            if (range.dueMillis() == 0 && front.count() + range.count() <= BundleLine.STEP) {
+                backlog.remove(range.from(), range.to());
+                front.add(range.from(), range.to(), range.deliveries());
+            }
+        }
     }
 
     long count() {
@@ -71,7 +89,8 @@ final class FailingMessages {
     /** It begins with the message whose turn it is. */
     OffsetMap.@Nullable Run<Integer> next(Window window, boolean mayOpenBundle) {
         if (mayOpenBundle && front.isEmpty() && isLineDue()) {
-            line.poll(BundleLine.STEP).forEach(range -> front.add(range.from(), range.to(), range.deliveries()));
+            line.takeFrom(line.bundles.firstDue(), BundleLine.STEP)
+                    .forEach(range -> front.add(range.from(), range.to(), range.deliveries()));
         }
         if (front.firstWithin(window.from(), window.to()) instanceof OffsetMap.Run<Integer> first) {
             return first;
@@ -91,9 +110,10 @@ final class FailingMessages {
         front.remove(from, to);
     }
 
-    void bundleIfMany(boolean isShortOfRoom) {
+    void bundleIfMany(boolean isShortOfRoom, QueueSettings settings, long millis) {
         if (backlog.count() >= line.threshold(isShortOfRoom)) {
-            line.addAll(backlog.removeAll());
+            nowMillis = millis;
+            line.addAll(backlog.removeAll(millis), range -> settings.magnitudeOfBackoffAfter(range.deliveries()));
         }
     }
 }

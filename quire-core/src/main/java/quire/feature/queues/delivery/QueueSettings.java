@@ -75,6 +75,16 @@ public record QueueSettings(
         return delivery > 1 && delivery >= Math.min(maxDeliveries, USUAL_DELIVERIES);
     }
 
+    /** Back-offs of the same magnitude differ less than eightfold. */
+    int magnitudeOfBackoffAfter(int deliveries) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(plainBackoffMillisAfter(deliveries))) / 3;
+    }
+
+    private long plainBackoffMillisAfter(int deliveries) {
+        return Math.min(
+                (long) backoffMillis << Math.min(deliveries - 1, 31), Math.max(backoffMillis, maxBackoffMillis));
+    }
+
     /**
      * It doubles with each delivery. A limit below the first back-off doesn't shorten that. A client hands over several nodes' replies
      * together, so messages that keep failing together are also staggered.
@@ -83,8 +93,7 @@ public record QueueSettings(
      * @param dice any number that differs between messages
      */
     long backoffMillisAfter(int deliveries, boolean hasLeft, long dice) {
-        long millis = Math.min(
-                (long) backoffMillis << Math.min(deliveries - 1, 31), Math.max(backoffMillis, maxBackoffMillis));
+        long millis = plainBackoffMillisAfter(deliveries);
         if (deliveries < USUAL_DELIVERIES - 1) {
             return hasLeft ? 0 : millis;
         }

@@ -25,7 +25,7 @@ import quire.model.codec.ByteWriter;
  *   13    4 deliveries
  * </pre>
  *
- * @param number its place in its queue's line
+ * @param number rises with each that its queue makes
  * @param from only what lies from here up to {@code to} is still in it. So a replica cuts it without compressing, which may differ between machines.
  * @param count 0 if an update removes it
  */

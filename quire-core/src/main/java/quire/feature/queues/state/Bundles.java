@@ -1,9 +1,11 @@
 package quire.feature.queues.state;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Some of a queue's bundles, in the order of their numbers. */
 public final class Bundles {
@@ -11,6 +13,7 @@ public final class Bundles {
     private long count;
     private long weight;
     private int dyingBundles;
+    private @Nullable Bundle firstDue;
 
     /** No bundle has a message before it. */
     private long floor = Long.MAX_VALUE;
@@ -41,8 +44,17 @@ public final class Bundles {
         return all().stream().mapToLong(Bundle::from).min().orElse(Long.MAX_VALUE);
     }
 
+    /** Only if it has any. */
+    public Bundle firstDue() {
+        if (firstDue == null) {
+            firstDue = Collections.min(all(), Comparator.comparingLong(Bundle::dueMillis));
+        }
+        return firstDue;
+    }
+
     /** It replaces the one with its number. An empty one only removes that. */
     public void put(Bundle bundle) {
+        firstDue = null;
         if (byNumber.isEmpty()) {
             byNumber = new TreeMap<>();
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
@@ -82,6 +84,54 @@ class BundlesTest {
         assertThat(committed.row().bundles()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000})
+    void everyFailingMessageHasItsTurnThoughEachWorkerTakesOnlyOne(int messages) {
+        while (unfinished.isEmpty() || unfinished.values().stream().anyMatch(failed -> failed.deliveries() < 5)) {
+            fetch(messages, _ -> true);
+        }
+        long since = nowMillis;
+
+        for (int worker = 0; worker < 2 * messages; worker++) {
+            nowMillis += 70_000;
+            failOver();
+            leader.bundleFailing(() -> false, nowMillis);
+            fetch(messages, _ -> true);
+        }
+
+        assertThat(unfinished.values()).allMatch(failed -> failed.atMillis() > since);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each takes at least a bit of a tenant's room", withExceptions = AssertionError.class)
+    void twentyMillionFailuresFitInTheMostRoomThatATenantHas() {
+        var all = new Range(0, 20_000_000, Fate.AVAILABLE, 5, 0);
+        leader = new Deliveries(
+                new QueueRow("g", 1, 1, all.to(), List.of(all), Delays.NONE, Totals.NONE, 0, List.of()),
+                QueueSettings.DEFAULTS,
+                0);
+
+        leader.bundleFailing(() -> true, nowMillis);
+
+        assertThat(leader.weight("g")).isLessThan(2 << 20);
+    }
+
+    @Test
+    void shortBackOffWaitsForNoLongOne() {
+        List<Range> waiting = List.of(
+                new Range(0, 300, Fate.AVAILABLE, 20, 86_400_000), new Range(300, 600, Fate.AVAILABLE, 5, 16_000));
+        var patient = QueueSettings.of(Map.of(QueueSettings.MAX_BACKOFF_MS, "86400000"));
+        leader = new Deliveries(
+                new QueueRow("g", 1, 1, 600, waiting, Delays.NONE, Totals.NONE, 0, List.of()), patient, 0);
+        leader.bundleFailing(() -> false, 0);
+
+        leader.advanceTo(16_000);
+
+        var lease = new Lease(this, 1000, () -> 16_000, false);
+        leader.lock(lease, 1, true, 1, new Window(0, 600), OffsetGaps.NONE);
+        assertThat(lease.deliveries()).containsExactly(new Lease.Delivery(300, 301, 6));
+    }
+
     private void fetch(long endOffset, LongPredicate fails) {
         nowMillis += 100;
         if (leader.dueMillis() <= nowMillis) {
@@ -97,7 +147,7 @@ class BundlesTest {
             }
         }
         assertThat(leader.acknowledge(this, verdicts, nowMillis)).isTrue();
-        leader.bundleFailing(() -> false);
+        leader.bundleFailing(() -> false, nowMillis);
     }
 
     private Acknowledgement judge(long offset, int deliveries, boolean fails) {

@@ -132,6 +132,9 @@ final class ShareFetchCall {
                 maxMessages,
                 mayWait && refused.isEmpty(),
                 view.broker().barrier().moment());
+        if (claims > 1) {
+            next.markAsRepeat();
+        }
         claim = next;
         then(next.grant(), this::read);
         sessions.desk.claim(session.worker, next);
