@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.QueueMessage;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
@@ -280,7 +281,7 @@ final class Schedule {
             deadline[0] = Math.max(deadline[0], world.now() + moment);
             world.after(deadline[0] - world.now(), excuseTraffic);
         };
-        // Only two things may come later: the ledgers' next hour, and a partition that goes home a minute or more after
+        // Two things may come later: the ledgers' next hour, and a partition that goes home a minute or more after
         // it has cooled.
         world.after(usage.untilNextHour(), excuseAMoment);
         cluster.moveWatch.listen(move -> {
@@ -288,22 +289,37 @@ final class Schedule {
                 excuseAMoment.run();
             }
         });
-        awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
+        // And an added partition's cleaner asks after the first one's queues, until they count as abandoned. Then it
+        // cleans.
+        cluster.network().meter((envelope, _) -> {
+            if (envelope.message() instanceof QueueMessage.ListGroups) {
+                deadline[0] = Math.max(deadline[0], world.now() + 30 * World.SECOND);
+                excuseAMoment.run();
+            }
+        });
+        LongSupplier timelyTraffic = () -> {
+            if (traffic() != lastTraffic[0] && world.now() > deadline[0]) {
+                throw world.violation("an idle cluster flushed, replicated or changed its metadata again");
+            }
+            excuseTraffic.run();
+            return lastTraffic[0];
+        };
+        boolean hasGrownTable = cluster.partitions().stream()
+                .map(SimulatedPartition::topic)
+                .anyMatch(topic -> topic.cleanup().compacts() && topic.partitionCount() > topic.firstPartitionCount());
+        awaitSilence(
+                "flushes, replicates or changes its metadata",
+                timelyTraffic,
+                hasGrownTable ? CompactionWorkload.QUEUE_PATIENCE : Duration.ZERO);
         excuseTraffic.run();
         // A store goes on to sort its old segments, once, and at a set pace.
         long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
         awaitSilence(
                 "writes to its disks",
-                () -> {
-                    if (traffic() != lastTraffic[0] && world.now() > deadline[0]) {
-                        throw world.violation("an idle cluster flushed, replicated or changed its metadata again");
-                    }
-                    lastTraffic[0] = traffic();
-                    return lastTraffic[0]
-                            + cluster.nodes().stream()
-                                    .mapToLong(SimulatedNode::diskChanges)
-                                    .sum();
-                },
+                () -> timelyTraffic.getAsLong()
+                        + cluster.nodes().stream()
+                                .mapToLong(SimulatedNode::diskChanges)
+                                .sum(),
                 ofSeconds(mostBytes / SORTED_BYTES_PER_SECOND));
     }
 

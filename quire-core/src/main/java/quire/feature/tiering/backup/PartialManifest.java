@@ -64,7 +64,9 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
         Map<PieceKey, SavedPiece> carried = Manifest.byKey(
                 previous.whole().values().stream().filter(this::isLate).toList());
         mapped.pieces.forEach((key, saved) -> {
-            if (!pieces.containsKey(saved.id())) {
+            // A cleaning may have taken its beginning, for a copy that this backup lacks.
+            if (!(pieces.get(saved.id()) instanceof SavedPiece now)
+                    || now.extent().startOffset() > saved.extent().startOffset()) {
                 carried.put(key, saved);
             }
         });
@@ -130,15 +132,21 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
      *
      * @param now tells how far today's map has them too, unless its extents are among those
      */
-    private static boolean isCovered(SavedPiece saved, @Nullable Listed now, List<Extent> copied) {
+    static boolean isCovered(SavedPiece saved, @Nullable Listed now, List<Extent> copied) {
         long start = saved.extent().startOffset();
         long tiered = now == null ? 0 : now.tiered().offset();
         if (now != null && tiered > start && now.whole().extent().startOffset() > start) {
             return false;
         }
         long reached = Math.max(start, tiered);
+        long previousEnd = start;
         for (Extent extent : copied) {
             Span span = extent.span();
+            // An upload that was under way when the topic became compacted may have tiered what had been copied.
+            if (previousEnd > start && span.baseOffset() < previousEnd) {
+                return false;
+            }
+            previousEnd = span.endOffset();
             if (span.endOffset() > start && span.endOffset() <= saved.extent().endOffset()) {
                 if (span.baseOffset() > reached || span.baseOffset() < tiered) {
                     return false;
