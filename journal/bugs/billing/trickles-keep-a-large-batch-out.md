@@ -14,4 +14,4 @@ saw them wait up to 17 s. A node now declares its batch's size, and classes of s
 
 **Not tried.** A node that has long been out of turn could claim anyway, but two such nodes would defeat each other again.
 
-**Test.** `RacingWritersTest.tricklesOnOtherNodes…` and `.oneOfSeveralEqualBatches…`.
+**Test.** `RacingWritersTest.tricklesOnOtherNodes…` and `AllowanceTest`. Three simulated races of equal batches passed even without the second fix, and weren't kept.

@@ -110,27 +110,6 @@ class RacingWritersTest {
                 .hasSize(LIMIT / (textBytes + OVERHEAD_BYTES));
     }
 
-    /** A node's slice is about 1,700 bytes. */
-    @ParameterizedTest
-    @ValueSource(ints = {2900, 3300, 5000})
-    void oneOfSeveralEqualBatchesOfAFewSlicesGetsTheLastRoom(int textBytes) {
-        SimulatedCluster cluster = SimulatedCluster.withNodes(9).start();
-        List<SimulatedPartition> partitions = onePerLeader(limitedTopic(cluster, 36));
-        partitions.removeFirst().produce("x".repeat(LIMIT - textBytes - 2000)).awaitAcknowledged();
-        partitions.forEach(partition -> partition.produce("x").awaitAcknowledged());
-        cluster.runFor(ofSeconds(3));
-
-        var hold = cluster.network().hold(sent -> sent.message() instanceof StoredBytesMessage);
-        List<Attempt> racing = partitions.stream()
-                .map(partition -> partition.produce("x".repeat(textBytes)))
-                .toList();
-        cluster.runFor(ofMillis(100));
-        hold.deliver();
-        cluster.runFor(ofMillis(1900));
-
-        assertThat(racing).anyMatch(Attempt::wasAcknowledged);
-    }
-
     /** All of it fits, but the stream needs many counts. Either journal may be the one that is served first. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
