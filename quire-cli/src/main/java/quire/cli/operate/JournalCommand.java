@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,7 +106,7 @@ public final class JournalCommand {
         @Parameters(paramLabel = "JOURNAL", arity = "0..*")
         List<Integer> named = new ArrayList<>();
 
-        @Option(names = "--all", description = "Every journal that has no leader.")
+        @Option(names = "--all", description = "Every journal with no leader, or only a damaged copy.")
         boolean all;
 
         @Option(
@@ -161,11 +162,14 @@ public final class JournalCommand {
         }
 
         private static boolean hasCopiesButAllDamaged(Details details) {
-            return !lacksCopies(details.journal())
-                    && details.replicas().stream()
-                            .filter(replica -> details.journal().inSync().contains(replica.node()))
-                            .allMatch(replica -> replica.status() instanceof ReplicaStatus status
-                                    && status.damage() == Damage.UNMENDED);
+            return !lacksCopies(details.journal()) && isAllDamaged(details, Damage.UNMENDED::equals);
+        }
+
+        private static boolean isAllDamaged(Details details, Predicate<Damage> counts) {
+            return details.replicas().stream()
+                    .filter(replica -> details.journal().inSync().contains(replica.node()))
+                    .allMatch(replica ->
+                            replica.status() instanceof ReplicaStatus status && counts.test(status.damage()));
         }
 
         private void giveUpArchives(ClusterReport cluster) {
@@ -215,7 +219,11 @@ public final class JournalCommand {
         private List<Journal> chosen(ClusterReport cluster) {
             List<Journal> journals = all
                     ? cluster.journals().stream()
-                            .filter(journal -> journal.leader() == null)
+                            .filter(journal -> journal.leader() == null
+                                    || (lacksCopies(journal)
+                                            && isAllDamaged(
+                                                    Details.of(journal.id(), cluster),
+                                                    damage -> damage != Damage.NONE)))
                             .toList()
                     : named.stream()
                             .map(id -> Details.of(id, cluster).journal())

@@ -34,8 +34,8 @@ public final class LossPreview {
         lines.add(shortfall(log.reach()));
         if (!log.damage().equals(Damage.NONE)) {
             lines.add(
-                    "That log is damaged. The damaged messages are given up. So are those before them in the same piece,"
-                            + " if the damage may have struck the end of a transaction, or groups' offsets.");
+                    "That log is damaged, and the damaged messages are given up. If they are groups' offsets, or may have ended a transaction"
+                            + " in a partition that has an open or aborted one, all before them in that piece is set aside too, though listed as kept.");
         }
         for (Replica other : details.replicas()) {
             if (other.node() != kept.node()) {

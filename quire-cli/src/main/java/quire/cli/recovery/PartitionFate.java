@@ -9,7 +9,7 @@ import quire.model.OffsetGaps;
 import quire.model.OffsetRange;
 
 /**
- * What an accepted loss leaves of one partition. Each piece keeps the last unbroken run of its offsets.
+ * What an accepted loss leaves of one partition.
  *
  * @param end the offset after the last message that survives
  * @param givenUp the rest, as far as the survivors show it
@@ -34,16 +34,12 @@ record PartitionFate(List<OffsetRange> kept, long end, List<String> givenUp) {
             long start = Math.max(end, piece.startOffset());
             for (OffsetRange hole : sorted(piece.damaged())) {
                 if (hole.to() > start) {
-                    setAside(start, hole.from(), givenUp);
+                    keep(piece, start, hole.from(), kept);
                     givenUp.add("LOSES " + offsets(Math.max(start, hole.from()), hole.to()) + ", which can't be read");
                     start = hole.to();
                 }
             }
-            if (start < piece.endOffset()) {
-                boolean adjoins = !kept.isEmpty() && kept.getLast().to() == start;
-                kept.add(new OffsetRange(
-                        piece.partitionId(), adjoins ? kept.removeLast().from() : start, piece.endOffset()));
-            }
+            keep(piece, start, piece.endOffset(), kept);
             end = Math.max(end, piece.endOffset());
         }
         // A later piece that holds nothing still shows how far the partition had got.
@@ -78,9 +74,11 @@ record PartitionFate(List<OffsetRange> kept, long end, List<String> givenUp) {
                 .toList();
     }
 
-    private static void setAside(long from, long to, List<String> givenUp) {
+    private static void keep(Holding piece, long from, long to, List<OffsetRange> kept) {
         if (from < to) {
-            givenUp.add("SETS ASIDE " + offsets(from, to));
+            boolean adjoins = !kept.isEmpty() && kept.getLast().to() == from;
+            kept.add(new OffsetRange(
+                    piece.partitionId(), adjoins ? kept.removeLast().from() : from, to));
         }
     }
 

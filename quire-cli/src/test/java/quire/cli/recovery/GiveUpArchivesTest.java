@@ -22,6 +22,8 @@ class GiveUpArchivesTest {
     private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final String address = "127.0.0.1:" + (node.getAddress().getPort() - 3);
     private final List<String> orders = new CopyOnWriteArrayList<>();
+    private volatile List<Integer> inSync = List.of(1, 2, 3);
+    private volatile int leader = 2;
     private volatile Damage third = Damage.UNMENDED;
 
     GiveUpArchivesTest() throws IOException {
@@ -57,14 +59,45 @@ class GiveUpArchivesTest {
         assertThat(orders).isEmpty();
     }
 
+    @Test
+    void allTakesInAJournalWhoseOnlyCopyIsDamagedButNotOneWhoseOnlyCopyIsIntact() {
+        leader = 3;
+        inSync = List.of(3);
+        third = Damage.NONE;
+        assertThat(Quire.run("journal", "accept-loss", "--all", "--yes", "--bootstrap", address))
+                .isEqualTo(CommandFailure.FAILED);
+
+        third = Damage.UNMENDED;
+        assertThat(Quire.run("journal", "accept-loss", "--all", "--yes", "--bootstrap", address))
+                .isZero();
+        assertThat(orders).singleElement().asString().contains("accept-loss");
+    }
+
     private void answer(HttpExchange exchange) throws IOException {
         if (exchange.getRequestMethod().equals("POST")) {
             orders.add(exchange.getRequestURI().toString());
         }
-        var journal = Map.of("id", 7, "leader", 2, "replicas", List.of(1, 2, 3), "inSync", List.of(1, 2, 3));
+        var journal = Map.of(
+                "id",
+                7,
+                "leader",
+                leader,
+                "kind",
+                "QUIET",
+                "health",
+                "UNAVAILABLE",
+                "waitingFor",
+                "",
+                "replicas",
+                List.of(1, 2, 3),
+                "inSync",
+                inSync);
         var nodes = List.of(replica(1, Damage.UNMENDED), replica(2, Damage.UNMENDED), replica(3, third));
         byte[] body = new ObjectMapper()
-                .writeValueAsBytes(Map.of("current", true, "journals", List.of(journal), "nodes", nodes));
+                .writeValueAsBytes(
+                        exchange.getRequestURI().getPath().equals("/api/cluster")
+                                ? Map.of("current", true, "journals", List.of(journal), "nodes", nodes)
+                                : Map.of("topics", List.of(), "pieces", List.of()));
         exchange.sendResponseHeaders(200, body.length);
         try (exchange) {
             exchange.getResponseBody().write(body);
@@ -72,7 +105,9 @@ class GiveUpArchivesTest {
     }
 
     private Map<String, ?> replica(int id, Damage damage) {
-        var engine = Map.of("replicas", List.of(Map.of("journal", 7, "damage", damage)));
+        var engine = Map.of(
+                "replicas",
+                List.of(Map.of("journal", 7, "damage", damage, "reach", Map.of("end", Map.of(), "floor", Map.of()))));
         return Map.of("id", id, "address", address, "report", Map.of("engine", engine));
     }
 }

@@ -82,7 +82,7 @@ class LossPreviewTest {
 
         assertThat(offsets(Map.of(2, List.of(damaged))))
                 .contains(
-                        "SETS ASIDE offsets 0 to 19; LOSES offsets 20 to 29, which can't be read; keeps offsets 30 to 49");
+                        "-0: LOSES offsets 20 to 29, which can't be read; keeps offsets 0 to 19 and offsets 30 to 49");
     }
 
     @Test
