@@ -128,14 +128,14 @@ public final class Partition implements PieceView {
 
     void listCopies(List<SealedPiece> copies, List<SealedPiece> remainders) {
         piece = piece.withCopies(copies, firstRetainedOffset(), remainders);
-forgetLimit();
-}
+        forgetLimit();
+    }
 
-private void forgetLimit() {
-if (rare.limitApplied != Long.MAX_VALUE) {
-rare = rare.withLimit(Long.MAX_VALUE);
-}
-}
+    private void forgetLimit() {
+        if (rare.limitApplied != Long.MAX_VALUE) {
+            rare = rare.withLimit(Long.MAX_VALUE);
+        }
+    }
 
     /** Where the whole partition starts, which may be in an earlier piece, or in a gap. Any thread may read it. */
     @Override
@@ -260,7 +260,8 @@ rare = rare.withLimit(Long.MAX_VALUE);
     /** The leader epoch of the message before that offset, if evictions end there and this is known without the bucket. Any thread may ask. */
     public OptionalInt evictedEpochBefore(long offset) {
         Rare now = rare;
-return now.evictedOffset == offset && now.lastEvictedEpoch != UNKNOWN_EPOCH ? OptionalInt.of(now.lastEvictedEpoch)
+        return now.evictedOffset == offset && now.lastEvictedEpoch != UNKNOWN_EPOCH
+                ? OptionalInt.of(now.lastEvictedEpoch)
                 : OptionalInt.empty();
     }
 
@@ -296,7 +297,7 @@ return now.evictedOffset == offset && now.lastEvictedEpoch != UNKNOWN_EPOCH ? Op
         }
         maxTimestamp = Math.max(maxTimestamp, batch.maxTimestamp());
         bytesEver += sizeBytes;
-forgetLimit();
+        forgetLimit();
         nextOffset = batch.baseOffset() + batch.recordCount();
     }
 
@@ -344,6 +345,6 @@ forgetLimit();
         maxTimestamp = words[at + 7];
         bornMillis = words[at + 8];
         piece = Piece.FIRST;
-rare = Rare.NONE.withLimit(rare.limitApplied);
+        rare = Rare.NONE.withLimit(rare.limitApplied);
     }
 }

@@ -1,8 +1,8 @@
 package quire.registry;
 
-import quire.feature.heap.HeapFeature;
 import java.util.List;
 import quire.feature.compaction.CompactionFeature;
+import quire.feature.heap.HeapFeature;
 import quire.feature.moves.MovesFeature;
 import quire.feature.producers.ProducersFeature;
 import quire.feature.queues.QueuesFeature;

@@ -25,7 +25,7 @@ public final class ScriptedQueues implements QueueDesk {
     public final List<Acknowledgement> acknowledgements = new CopyOnWriteArrayList<>();
     public final AtomicInteger departures = new AtomicInteger();
     public volatile QueueResult resultOfOrders = QueueResult.OK;
-public volatile boolean dropsTimeOut;
+    public volatile boolean dropsTimeOut;
 
     /** Orders are answered once this completes. */
     public volatile CompletableFuture<Void> leaders = completedFuture(null);
@@ -61,6 +61,11 @@ public volatile boolean dropsTimeOut;
         tickets.add(ticket);
         return leaders.thenApply(_ -> given.stream()
                 .collect(Collectors.toMap(
-                        QueueOrder::partitionId, order -> QueueStatus.bare(order.partitionId(), dropsTimeOut && order.verb() == QueueOrder.Verb.DROP ? QueueResult.UNAVAILABLE : resultOfOrders))));
+                        QueueOrder::partitionId,
+                        order -> QueueStatus.bare(
+                                order.partitionId(),
+                                dropsTimeOut && order.verb() == QueueOrder.Verb.DROP
+                                        ? QueueResult.UNAVAILABLE
+                                        : resultOfOrders))));
     }
 }

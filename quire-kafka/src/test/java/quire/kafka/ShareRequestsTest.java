@@ -241,7 +241,9 @@ class ShareRequestsTest {
         Topic grown = jobs.withJournals(new int[2]).numberedFrom(1, 1000);
         node.broker.change(new Change.PutTopic(grown));
 
-        TestServer.await("the added partition is started", () -> ask(ShareRequests.join(GROUP, "acme.jobs")).isEmpty() && queues.orders.size() > 1);
+        TestServer.await(
+                "the added partition is started",
+                () -> ask(ShareRequests.join(GROUP, "acme.jobs")).isEmpty() && queues.orders.size() > 1);
 
         assertThat(queues.orders).endsWith(new QueueOrder(grown.partitionId(1), QueueOrder.Verb.START, 0));
     }

@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.spi.HeapRoom;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,7 @@ import quire.model.metadata.ClusterState;
 import quire.model.metadata.Route;
 import quire.spi.EngineConfig;
 import quire.spi.Feature;
+import quire.spi.HeapRoom;
 import quire.spi.PeerCalls;
 import quire.spi.ReadBarrier;
 import quire.storage.Replica;
@@ -153,7 +153,8 @@ final class NodeAssembler {
                 journal -> TenantBytes.mayHoldUnappliedTrim(store.replica(journal)),
                 messenger,
                 calls,
-                barrier, () -> services.get(HeapRoom.class));
+                barrier,
+                () -> services.get(HeapRoom.class));
         var writePaths = new WritePathFactory(
                 quietWindow,
                 hotWindow,

@@ -1,18 +1,14 @@
 package quire.feature.compaction;
 
-import quire.feature.queues.QueueAttendance;
-import quire.spi.NodeContext;
-import quire.model.metadata.Topic;
-import quire.model.PieceIds;
-import quire.model.WatchedFuture;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.QueueAttendance;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.QueueEntry;
@@ -20,9 +16,13 @@ import quire.feature.queues.state.QueueRow;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
 import quire.feature.queues.state.UnfinishedOffsets;
+import quire.model.PieceIds;
+import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.Topic;
 import quire.spi.JournalContext;
+import quire.spi.NodeContext;
 
 /** What a partition's queues had yet to finish at one moment. A pass spares that, unless the queue has long had no worker. */
 final class QueuedJobs {
@@ -100,11 +100,13 @@ final class QueuedJobs {
 
     /** Whether every group that will read the partition from its beginning has its queue here. Completes on the engine. */
     CompletableFuture<Boolean> areAllKnown(NodeContext node, Topic topic) {
-        if (topic.indexOf(PieceIds.partitionOf(pieceId)) < topic.firstPartitionCount() || !node.cluster().versions().allows(2)) {
+        if (topic.indexOf(PieceIds.partitionOf(pieceId)) < topic.firstPartitionCount()
+                || !node.cluster().versions().allows(2)) {
             return WatchedFuture.completedFuture(true);
         }
         Set<String> here = all().map(queue -> queue.row.group()).collect(Collectors.toSet());
-        return QueueAttendance.groupsOfFirstPartition(node, topic).thenApply(groups -> groups.filter(here::containsAll).isPresent());
+        return QueueAttendance.groupsOfFirstPartition(node, topic)
+                .thenApply(groups -> groups.filter(here::containsAll).isPresent());
     }
 
     boolean spares(long offset) {

@@ -1,8 +1,8 @@
 package quire.feature.heap;
 
 import java.util.List;
-import quire.spi.MessageFamily;
 import quire.spi.Feature;
+import quire.spi.MessageFamily;
 import quire.spi.NodeContext;
 import quire.spi.NodeService;
 

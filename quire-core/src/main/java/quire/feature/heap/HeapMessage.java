@@ -1,9 +1,9 @@
 package quire.feature.heap;
 
 import quire.model.Message;
-import quire.spi.MessageFamily;
 import quire.model.codec.Since;
 import quire.spi.HeapRoom;
+import quire.spi.MessageFamily;
 
 /** From a follower to its journals' leaders. */
 public sealed interface HeapMessage extends Message {
@@ -26,7 +26,12 @@ public sealed interface HeapMessage extends Message {
     }
 
     MessageFamily<HeapMessage> FAMILY = new MessageFamily<>(HeapMessage.class, 236, 239)
-            .add(236, HeapUsage.class,
-                    (m, out) -> out.int32(m.partitions()).int32(m.queues()).int32(m.transactionalIds()).int32(m.openTransactions()),
+            .add(
+                    236,
+                    HeapUsage.class,
+                    (m, out) -> out.int32(m.partitions())
+                            .int32(m.queues())
+                            .int32(m.transactionalIds())
+                            .int32(m.openTransactions()),
                     in -> new HeapUsage(in.int32(), in.int32(), in.int32(), in.int32()));
 }

@@ -6,19 +6,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import quire.feature.heap.HeapMessage.HeapUsage;
-import quire.spi.HeapRoom;
-import quire.spi.NodeContext;
-import quire.spi.JournalContext;
-import quire.spi.JournalPart;
-import quire.spi.JournalView;
-import quire.spi.Inbox;
+import quire.feature.queues.state.Queues;
+import quire.feature.transactions.partition.PartitionTransactions;
+import quire.feature.transactions.state.TransactionTable;
 import quire.model.Ticks;
 import quire.model.metadata.HeapLimits;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topology;
-import quire.feature.queues.state.Queues;
-import quire.feature.transactions.state.TransactionTable;
-import quire.feature.transactions.partition.PartitionTransactions;
+import quire.spi.HeapRoom;
+import quire.spi.Inbox;
+import quire.spi.JournalContext;
+import quire.spi.JournalPart;
+import quire.spi.NodeContext;
 
 /** Counts what this node's replicas hold, and tells their leaders once that is much. */
 final class HeapWatch implements HeapRoom {
@@ -86,11 +85,18 @@ final class HeapWatch implements HeapRoom {
             case TRANSACTIONAL_IDS -> HeapLimits.BYTES_PER_TRANSACTIONAL_ID_BYTE;
             case OPEN_TRANSACTIONS -> HeapLimits.BYTES_PER_OPEN_TRANSACTION_BYTE;
         };
-        return neededBytes.computeIfAbsent(use, _ -> heapBytesForEach * node.parts(Part.class).stream().mapToLong(part -> part.amountOf(use)).sum());
+        return neededBytes.computeIfAbsent(
+                use,
+                _ -> heapBytesForEach
+                        * node.parts(Part.class).stream()
+                                .mapToLong(part -> part.amountOf(use))
+                                .sum());
     }
 
     private int percentOf(Use use) {
-        return (int) (100 * heapNeededBy(use) / HeapLimits.smallestHeap(node.cluster().topology(), List.of(self())));
+        return (int) (100
+                * heapNeededBy(use)
+                / HeapLimits.smallestHeap(node.cluster().topology(), List.of(self())));
     }
 
     private int self() {
@@ -103,9 +109,15 @@ final class HeapWatch implements HeapRoom {
         if (++tick % REPORT_TICKS == 0
                 && node.cluster().versions().allows(2)
                 && Stream.of(Use.values()).anyMatch(use -> percentOf(use) >= LEAST_REPORTED_PERCENT)) {
-            var usage = new HeapUsage(percentOf(Use.PARTITIONS), percentOf(Use.QUEUES), percentOf(Use.TRANSACTIONAL_IDS), percentOf(Use.OPEN_TRANSACTIONS));
+            var usage = new HeapUsage(
+                    percentOf(Use.PARTITIONS),
+                    percentOf(Use.QUEUES),
+                    percentOf(Use.TRANSACTIONAL_IDS),
+                    percentOf(Use.OPEN_TRANSACTIONS));
             node.cluster().topology().journals().stream()
-                    .filter(row -> row.hasLeader() && row.leader() != self() && row.replicas().contains(self()))
+                    .filter(row -> row.hasLeader()
+                            && row.leader() != self()
+                            && row.replicas().contains(self()))
                     .mapToInt(JournalRow::leader)
                     .distinct()
                     .forEach(leader -> node.network().send(leader, usage));

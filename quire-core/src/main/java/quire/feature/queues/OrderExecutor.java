@@ -1,6 +1,5 @@
 package quire.feature.queues;
 
-import quire.spi.HeapRoom;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -17,6 +16,7 @@ import quire.model.entry.BatchInfo;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.HeapRoom;
 import quire.spi.NodeContext;
 import quire.spi.PieceView;
 
@@ -110,7 +110,8 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         long bytes = led.committed().find(pieceId, group) == null ? QueueState.weightOf(group, 0, Delays.NONE, 0) : 0;
         if (bytes > 0
                 && (bytes > led.budget.spareBytes(tenant)
-|| (led.piece(pieceId) == null && led.node.heapFullness(HeapRoom.Use.PARTITIONS, route.journal()) >= 1)
+                        || (led.piece(pieceId) == null
+                                && led.node.heapFullness(HeapRoom.Use.PARTITIONS, route.journal()) >= 1)
                         || led.committed().of(pieceId).size() >= QueueBudget.MAX_GROUPS_PER_PARTITION)) {
             return completedFuture(QueueStatus.bare(route.partitionId(), QueueResult.TOO_MANY));
         }

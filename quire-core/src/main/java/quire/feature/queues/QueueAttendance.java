@@ -1,17 +1,17 @@
 package quire.feature.queues;
 
-import quire.model.metadata.Route;
-import quire.model.metadata.JournalRow;
-import quire.model.metadata.Member;
-import quire.model.metadata.Topic;
-import quire.spi.PeerCalls;
-import quire.model.WatchedFuture;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueState;
+import quire.model.WatchedFuture;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
+import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
 import quire.spi.NodeContext;
+import quire.spi.PeerCalls;
 
 /** Lets compaction start the clock of the queues that have no worker. A worker's arrival stops it again. */
 public final class QueueAttendance {
@@ -29,20 +29,37 @@ public final class QueueAttendance {
         return leader == JournalRow.NOBODY
                 ? WatchedFuture.completedFuture(Optional.empty())
                 : node.calls()
-                        .ask(() -> leader, id -> new QueueMessage.ListGroups(first.journal(), id, first.partitionId()), QueueMessage.GroupsListed.class, PATIENCE)
+                        .ask(
+                                () -> leader,
+                                id -> new QueueMessage.ListGroups(first.journal(), id, first.partitionId()),
+                                QueueMessage.GroupsListed.class,
+                                PATIENCE)
                         .thenApply(reply -> reply.map(QueueMessage.GroupsListed::groups));
     }
 
     /** The question starts their clocks too, since this partition may never be cleaned. */
     static void answer(LedQueues led, Member from, QueueMessage.ListGroups question) {
         NodeContext node = led.node.context;
-        var _ = led.log().confirm().thenAcceptAsync(leads -> {
-            if (leads && led.node.catalog().routeOf(question.partitionId()) instanceof Route route && led.serves(route)) {
-                noteUnattended(node, route.journal(), route.pieceId(), node.cleanerHost().queuePatienceMillis());
-                List<String> groups = led.committed().of(route.pieceId()).stream().filter(queue -> !queue.isAbandonedAt(led.nowMillis())).map(QueueState::group).toList();
-                node.network().send(from.node(), new QueueMessage.GroupsListed(question.id(), groups));
-            }
-        }, node.engine());
+        var _ = led.log()
+                .confirm()
+                .thenAcceptAsync(
+                        leads -> {
+                            if (leads
+                                    && led.node.catalog().routeOf(question.partitionId()) instanceof Route route
+                                    && led.serves(route)) {
+                                noteUnattended(
+                                        node,
+                                        route.journal(),
+                                        route.pieceId(),
+                                        node.cleanerHost().queuePatienceMillis());
+                                List<String> groups = led.committed().of(route.pieceId()).stream()
+                                        .filter(queue -> !queue.isAbandonedAt(led.nowMillis()))
+                                        .map(QueueState::group)
+                                        .toList();
+                                node.network().send(from.node(), new QueueMessage.GroupsListed(question.id(), groups));
+                            }
+                        },
+                        node.engine());
     }
 
     /** Only on the leader, and from cluster version 2 on. */

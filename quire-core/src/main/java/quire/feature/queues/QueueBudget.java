@@ -1,16 +1,15 @@
 package quire.feature.queues;
 
-import quire.model.metadata.HeapLimits;
-import quire.spi.HeapRoom;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.state.Queues;
 import quire.feature.queues.state.Range;
+import quire.model.metadata.HeapLimits;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.spi.HeapRoom;
 import quire.spi.JournalContext;
 
 /**
@@ -70,7 +69,8 @@ public final class QueueBudget {
         if (spare >= (long) Deliveries.MAX_UNFINISHED * Range.BYTES) {
             return spare;
         }
-        double fullness = Math.max((double) node.weight() / nodeBytes, node.heapFullness(HeapRoom.Use.QUEUES, journal.id()));
+        double fullness =
+                Math.max((double) node.weight() / nodeBytes, node.heapFullness(HeapRoom.Use.QUEUES, journal.id()));
         if (fullness * BORROWED_SHARES < 1) {
             spare = spareOf(Math.min(MAX_JOURNAL_BYTES, BORROWED_SHARES * journalBytes), own, all);
         }

@@ -1,10 +1,10 @@
 package quire.feature.queues;
 
-import quire.model.codec.ByteReader;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
+import quire.model.codec.ByteReader;
 import quire.model.codec.Since;
 import quire.model.entry.BatchBytes;
 import quire.spi.MessageFamily;
@@ -95,6 +95,14 @@ public sealed interface QueueMessage extends Message {
                     (m, out) -> out.int64(m.id()).bool(m.isIdle()),
                     in -> new WorkerHeld(in.int64(), in.bool()))
             .add(214, ReleaseWorker.class, (m, out) -> out.string(m.worker()), in -> new ReleaseWorker(in.string()))
-.add(215, ListGroups.class, (m, out) -> out.int32(m.journal()).int64(m.id()).int64(m.partitionId()), in -> new ListGroups(in.int32(), in.int64(), in.int64()))
-.add(216, GroupsListed.class, (m, out) -> out.int64(m.id()).list(m.groups(), (group, each) -> each.string(group)), in -> new GroupsListed(in.int64(), in.list(ByteReader::string)));
+            .add(
+                    215,
+                    ListGroups.class,
+                    (m, out) -> out.int32(m.journal()).int64(m.id()).int64(m.partitionId()),
+                    in -> new ListGroups(in.int32(), in.int64(), in.int64()))
+            .add(
+                    216,
+                    GroupsListed.class,
+                    (m, out) -> out.int64(m.id()).list(m.groups(), (group, each) -> each.string(group)),
+                    in -> new GroupsListed(in.int64(), in.list(ByteReader::string)));
 }

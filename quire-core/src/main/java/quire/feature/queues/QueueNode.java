@@ -1,6 +1,5 @@
 package quire.feature.queues;
 
-import quire.spi.HeapRoom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import quire.model.entry.BatchBytes;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.HeapRoom;
 import quire.spi.NodeContext;
 import quire.spi.PieceView;
 
@@ -51,8 +51,8 @@ final class QueueNode {
     }
 
     double heapFullness(HeapRoom.Use use, int journal) {
-return context.service(HeapRoom.class).fullness(use, journal);
-}
+        return context.service(HeapRoom.class).fullness(use, journal);
+    }
 
     int leaderOf(int journal) {
         return context.cluster().topology().leaderOf(journal);

@@ -1,28 +1,12 @@
 package quire.feature.queues;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Acknowledgement;
-import quire.feature.queues.delivery.Deliveries;
-import quire.feature.queues.delivery.Lease;
-import quire.feature.queues.delivery.Window;
 import quire.feature.queues.state.QueueState;
-import quire.feature.queues.state.Range;
-import quire.model.Headroom;
-import quire.model.Ticks;
-import quire.model.WatchedFuture;
-import quire.model.metadata.Route;
-import quire.model.metadata.Topic;
-import quire.spi.PieceView;
 
 /** Takes workers' acknowledgements for one queue, and answers them. */
 final class Verdicts {
@@ -41,8 +25,7 @@ final class Verdicts {
         unconfirmed.remove(worker);
     }
 
-    void take(
-            QueueWorker worker, List<Acknowledgement> acknowledgements, CompletableFuture<QueueResult> result) {
+    void take(QueueWorker worker, List<Acknowledgement> acknowledgements, CompletableFuture<QueueResult> result) {
         queue.refresh();
         if (!queue.deliveries.settings().allowsRenewal()
                 && acknowledgements.stream().anyMatch(each -> each.type() == Acknowledgement.Type.RENEW)) {
@@ -93,5 +76,4 @@ final class Verdicts {
                 ? QueueResult.NOT_LEADER
                 : QueueResult.NOT_LOCKED;
     }
-
 }

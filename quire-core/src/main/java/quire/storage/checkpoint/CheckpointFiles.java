@@ -380,7 +380,8 @@ public final class CheckpointFiles {
 
     private Opening openingOf(Checkpoint whole) {
         // A frame is built in the heap, so states that had no room there together must not share one.
-        Predicate<Checkpoint.ReplicaImage> isLarge = replica -> replica.stateBytes() > smallBytes || replica.states().stream().anyMatch(ByteBuffer::isDirect);
+        Predicate<Checkpoint.ReplicaImage> isLarge = replica ->
+                replica.stateBytes() > smallBytes || replica.states().stream().anyMatch(ByteBuffer::isDirect);
         Checkpoint rest = whole.with(whole.replicas().stream()
                 .map(replica -> isLarge.test(replica) ? replica.with(false, List.of()) : replica)
                 .toList());

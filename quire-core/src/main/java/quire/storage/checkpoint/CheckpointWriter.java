@@ -29,7 +29,7 @@ import quire.storage.replica.Transfer;
 
 /** Gathers what a checkpoint says, and writes it. The {@link Checkpointer} says when, and on which thread. */
 public final class CheckpointWriter {
-private static final int MAX_HEAP_BYTES_AHEAD = 1 << 20;
+    private static final int MAX_HEAP_BYTES_AHEAD = 1 << 20;
 
     /**
      * What step 1 notes.
@@ -188,8 +188,7 @@ private static final int MAX_HEAP_BYTES_AHEAD = 1 << 20;
                 if (bytes >= enoughBytes && state.partitionCount() > 0) {
                     return false;
                 }
-                var encoded =
-                        new Encoded(state, state.position(), takeChanges(contents), hold(state.encode()));
+                var encoded = new Encoded(state, state.position(), takeChanges(contents), hold(state.encode()));
                 encodedAhead.put(contents.key(), encoded);
                 bytes += encoded.whole.capacity();
             }
@@ -199,7 +198,9 @@ private static final int MAX_HEAP_BYTES_AHEAD = 1 << 20;
 
     /** All the states together may take more than a heap that is full of partitions has left. */
     private ByteBuffer hold(byte[] whole) {
-        return wholeBytesAhead() < MAX_HEAP_BYTES_AHEAD ? ByteBuffer.wrap(whole) : ByteBuffer.allocateDirect(whole.length).put(0, whole);
+        return wholeBytesAhead() < MAX_HEAP_BYTES_AHEAD
+                ? ByteBuffer.wrap(whole)
+                : ByteBuffer.allocateDirect(whole.length).put(0, whole);
     }
 
     private boolean goesOnFromLast(ReplicaContents contents) {

@@ -1,7 +1,5 @@
 package quire.storage.logstore;
 
-import java.util.Random;
-import java.lang.management.BufferPoolMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;

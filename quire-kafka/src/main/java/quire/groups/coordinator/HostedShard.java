@@ -272,7 +272,7 @@ final class HostedShard implements GroupWork {
 
     @Override
     public List<CoordinatorRecord> vetExpiry(List<CoordinatorRecord> tombstones) {
-GroupCoordinatorServices.forgetDeadTables(Objects.requireNonNull(groups));
+        GroupCoordinatorServices.forgetDeadTables(Objects.requireNonNull(groups));
         return transactions.withoutPending(tombstones);
     }
 

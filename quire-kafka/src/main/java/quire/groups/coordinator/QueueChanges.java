@@ -35,7 +35,8 @@ final class QueueChanges {
 
     /** Clients ask again after this error. */
     void requireNoAdministration(String groupId) {
-        refuseIf(administered.contains(groupId) || (halfDropped.get(groupId) instanceof Long triedNanos && isRecent(triedNanos)));
+        refuseIf(administered.contains(groupId)
+                || (halfDropped.get(groupId) instanceof Long triedNanos && isRecent(triedNanos)));
     }
 
     /** For a group with neither members nor queues, as the previous coordinator would have left one that it was deleting. */
@@ -65,10 +66,9 @@ final class QueueChanges {
             return WatchedFuture.failedFuture(
                     Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("The group's queues are being changed."));
         }
-        return WatchedFuture.completedFuture(change)
-                .thenCompose(Supplier::get)
-                .whenComplete((_, failure) -> {
-halfDropped.computeIfPresent(groupId, (_, _) -> failure == null ? null : System.nanoTime());
-administered.remove(groupId);});
+        return WatchedFuture.completedFuture(change).thenCompose(Supplier::get).whenComplete((_, failure) -> {
+            halfDropped.computeIfPresent(groupId, (_, _) -> failure == null ? null : System.nanoTime());
+            administered.remove(groupId);
+        });
     }
 }

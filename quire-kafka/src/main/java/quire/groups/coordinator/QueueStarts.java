@@ -1,53 +1,18 @@
 package quire.groups.coordinator;
 
-import org.apache.kafka.server.share.persister.PartitionFactory;
-import java.util.TreeMap;
-import static quire.model.WatchedFuture.completedFuture;
-
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
-import org.apache.kafka.common.message.AlterShareGroupOffsetsResponseData;
-import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
-import org.apache.kafka.common.message.DeleteShareGroupOffsetsResponseData;
-import org.apache.kafka.common.message.DeleteShareGroupOffsetsResponseData.DeleteShareGroupOffsetsResponseTopic;
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupConfig;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
-import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
-import org.apache.kafka.server.share.persister.PartitionIdData;
+import org.apache.kafka.server.share.persister.PartitionFactory;
 import org.apache.kafka.server.share.persister.PartitionStateData;
 import org.apache.kafka.server.share.persister.TopicData;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import quire.broker.Broker;
-import quire.feature.queues.QueueBudget;
-import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
-import quire.feature.queues.QueueResult;
-import quire.feature.queues.QueueStatus;
-import quire.kafka.Caller;
 import quire.kafka.QueueStart;
-import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
-import quire.model.WatchedFuture;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
@@ -78,7 +43,9 @@ record QueueStarts(Catalog catalog, String groupId, Map<Uuid, Set<Integer>> star
     /** A topic's first reset also starts the partitions that have been added so far. Any that is missing later is then younger than the group. */
     TopicData<PartitionStateData> withAddedPartitions(TopicData<PartitionStateData> named) {
         Map<Integer, PartitionStateData> all = new TreeMap<>();
-        if (!named.partitions().isEmpty() && TopicIds.find(catalog, null, named.topicId()) instanceof Topic topic && !hasStarted(topic)) {
+        if (!named.partitions().isEmpty()
+                && TopicIds.find(catalog, null, named.topicId()) instanceof Topic topic
+                && !hasStarted(topic)) {
             IntStream.range(topic.firstPartitionCount(), topic.partitionCount())
                     .forEach(index -> all.put(index, PartitionFactory.newPartitionStateData(index, 0, NO_OFFSET)));
         }
@@ -90,6 +57,7 @@ record QueueStarts(Catalog catalog, String groupId, Map<Uuid, Set<Integer>> star
     QueueOrder resetOf(Topic topic, PartitionStateData partition) {
         return partition.startOffset() == NO_OFFSET
                 ? startOf(topic, partition.partition())
-                : new QueueOrder(topic.partitionId(partition.partition()), QueueOrder.Verb.RESET, partition.startOffset());
+                : new QueueOrder(
+                        topic.partitionId(partition.partition()), QueueOrder.Verb.RESET, partition.startOffset());
     }
 }

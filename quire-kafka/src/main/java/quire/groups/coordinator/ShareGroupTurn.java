@@ -27,7 +27,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
-import org.apache.kafka.coordinator.group.GroupConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 import org.apache.kafka.server.share.persister.PartitionIdData;
@@ -42,7 +41,6 @@ import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStatus;
 import quire.kafka.Caller;
-import quire.kafka.QueueStart;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.model.WatchedFuture;
@@ -87,9 +85,12 @@ public final class ShareGroupTurn {
         }
         Map<Uuid, Set<Integer>> started = new HashMap<>();
         return write(state -> {
-if (request.memberEpoch() == 0 && shard.group(groupId) instanceof ShareGroup group && group.isEmpty() && state.initializedShareGroupPartitions(groupId).isEmpty()) {
-shard.queueChanges.requireNoInheritedDeletion();
-}
+                    if (request.memberEpoch() == 0
+                            && shard.group(groupId) instanceof ShareGroup group
+                            && group.isEmpty()
+                            && state.initializedShareGroupPartitions(groupId).isEmpty()) {
+                        shard.queueChanges.requireNoInheritedDeletion();
+                    }
                     var result = state.shareGroupHeartbeat(EmbeddedGroupCoordinator.caller(context), request);
                     if (result.response().getValue().isPresent()
                             || (request.memberEpoch() >= 0
@@ -115,7 +116,7 @@ shard.queueChanges.requireNoInheritedDeletion();
                 .thenCompose(result -> result.getValue()
                         .map(wanted -> endingStart(start(
                                         wanted.groupTopicPartitionData().topicsData(),
-new QueueStarts(catalog, groupId, started)))
+                                        new QueueStarts(catalog, groupId, started)))
                                 .thenApply(_ -> result.getKey()))
                         .orElseGet(() -> completedFuture(result.getKey())));
     }
@@ -171,26 +172,35 @@ new QueueStarts(catalog, groupId, started)))
     private CompletableFuture<AlterShareGroupOffsetsResponseData> reset(AlterShareGroupOffsetsRequestData request) {
         Map<Uuid, Set<Integer>> started = new HashMap<>();
         return write(state -> {
-            started.putAll(state.initializedShareGroupPartitions(groupId));
-            return state.alterShareGroupOffsets(groupId, request);
-        }).thenCompose(result -> {
-var starts = new QueueStarts(catalog, groupId, started);
-            List<TopicData<PartitionStateData>> topics = result.getValue().groupTopicPartitionData().topicsData().stream().map(starts::withAddedPartitions).toList();
-            return order(topics, starts::resetOf)
-                    .thenCompose(statuses -> recordStarts(topics, statuses).thenApply(_ -> {
-                        for (var topic : result.getKey().responses()) {
-                            topic.partitions().stream()
-                                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
-                                    .forEach(partition -> {
-                                        Errors error = errorOf(topic.topicId(), partition.partitionIndex(), statuses);
-                                        partition
-                                                .setErrorCode(error.code())
-                                                .setErrorMessage(error == Errors.POLICY_VIOLATION ? TOO_MANY : null);
-                                    });
-                        }
-                        return result.getKey();
-                    }));
-        });
+                    started.putAll(state.initializedShareGroupPartitions(groupId));
+                    return state.alterShareGroupOffsets(groupId, request);
+                })
+                .thenCompose(result -> {
+                    var starts = new QueueStarts(catalog, groupId, started);
+                    List<TopicData<PartitionStateData>> topics =
+                            result.getValue().groupTopicPartitionData().topicsData().stream()
+                                    .map(starts::withAddedPartitions)
+                                    .toList();
+                    return order(topics, starts::resetOf)
+                            .thenCompose(statuses -> recordStarts(topics, statuses)
+                                    .thenApply(_ -> {
+                                        for (var topic : result.getKey().responses()) {
+                                            topic.partitions().stream()
+                                                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
+                                                    .forEach(partition -> {
+                                                        Errors error = errorOf(
+                                                                topic.topicId(), partition.partitionIndex(), statuses);
+                                                        partition
+                                                                .setErrorCode(error.code())
+                                                                .setErrorMessage(
+                                                                        error == Errors.POLICY_VIOLATION
+                                                                                ? TOO_MANY
+                                                                                : null);
+                                                    });
+                                        }
+                                        return result.getKey();
+                                    }));
+                });
     }
 
     public CompletableFuture<DeleteShareGroupOffsetsResponseData> deleteOffsets(
@@ -260,8 +270,9 @@ var starts = new QueueStarts(catalog, groupId, started);
                 .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(topic::partitionId))
                 .toList();
         return orderAll(ids, QueueOrder.Verb.DESCRIBE).thenCompose(_ -> {
-shard.queueChanges.beginDrop(groupId);
-return orderAll(ids, QueueOrder.Verb.DROP);});
+            shard.queueChanges.beginDrop(groupId);
+            return orderAll(ids, QueueOrder.Verb.DROP);
+        });
     }
 
     private CompletableFuture<Void> orderAll(List<Long> partitionIds, QueueOrder.Verb verb) {
@@ -292,9 +303,7 @@ return orderAll(ids, QueueOrder.Verb.DROP);});
         List<QueueOrder> orders = new ArrayList<>();
         for (TopicData<P> each : topics) {
             if (TopicIds.find(catalog, null, each.topicId()) instanceof Topic topic) {
-                each.partitions()
-                        .forEach(partition -> orders.add(
-                                wording.orderFor(topic, partition)));
+                each.partitions().forEach(partition -> orders.add(wording.orderFor(topic, partition)));
             }
         }
         return broker.service(QueueDesk.class).order(groupId, ticket, orders);

@@ -96,9 +96,9 @@ final class BatchWriter implements AutoCloseable {
     }
 
     /** Without what the compressor still holds. */
-int compressedBytes() {
-return bytes.position() + pending.position();
-}
+    int compressedBytes() {
+        return bytes.position() + pending.position();
+    }
 
     /** With a stored batch's leader epoch and kind of timestamp, but no producer. */
     BatchBytes buildLike(BatchBytes model) {

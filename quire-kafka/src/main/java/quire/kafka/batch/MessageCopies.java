@@ -125,9 +125,9 @@ public final class MessageCopies implements AutoCloseable {
     }
 
     /** It may grow by a compressor's block without another message. */
-public int compressedBytes() {
-return writer.compressedBytes();
-}
+    public int compressedBytes() {
+        return writer.compressedBytes();
+    }
 
     /** @param producerId whose first batch in its partition this is, or -1 */
     public BatchBytes build(long producerId) {

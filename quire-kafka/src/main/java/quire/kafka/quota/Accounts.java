@@ -93,8 +93,8 @@ public final class Accounts {
         if (byTenant.size() >= due && pruningSize.compareAndSet(due, Integer.MAX_VALUE)) {
             background.execute(() -> {
                 byTenant.entrySet()
-                        .removeIf(entry ->
-                                entry.getValue().isFormer() || (isGone(entry.getKey()) && entry.getValue().connections() == 0));
+                        .removeIf(entry -> entry.getValue().isFormer()
+                                || (isGone(entry.getKey()) && entry.getValue().connections() == 0));
                 pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
             });
         }

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.simulator.SimulatedPartition;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -29,6 +28,7 @@ import quire.model.metadata.TenantId;
 import quire.simulator.Blueprint;
 import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedPartition;
 import quire.simulator.TransactionalProducer;
 
 /** The simulator's cleaners wait ten minutes for a worker, not a week. */
@@ -98,7 +98,10 @@ class CompactedQueueTest {
             order(QueueOrder.Verb.START);
             compactPromptly();
             cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), 2));
-            SimulatedPartition added = cluster.partitions().stream().filter(each -> each.id() == orders.topic().partitionId(1)).findAny().orElseThrow();
+            SimulatedPartition added = cluster.partitions().stream()
+                    .filter(each -> each.id() == orders.topic().partitionId(1))
+                    .findAny()
+                    .orElseThrow();
             Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
 
             cluster.runFor(ofSeconds(10));

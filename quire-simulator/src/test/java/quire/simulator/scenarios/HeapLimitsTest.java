@@ -1,24 +1,24 @@
 package quire.simulator.scenarios;
 
-import static java.time.Duration.ofSeconds;
-import quire.simulator.TransactionalProducer;
-import quire.simulator.SimulatedNode;
-import quire.feature.queues.QueueResult;
-import quire.feature.queues.QueueOrder;
-import quire.feature.queues.QueueDesk;
-import quire.feature.heap.HeapMessage.HeapUsage;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quire.feature.heap.HeapMessage.HeapUsage;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueOrder;
+import quire.feature.queues.QueueResult;
 import quire.model.Outcome;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.PartitionLimits;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
+import quire.simulator.TransactionalProducer;
 
 /** The nodes report the least heap, 64 MiB, which has room for 87,381 written partitions and 43,690 topics. */
 class HeapLimitsTest {
@@ -37,14 +37,16 @@ class HeapLimitsTest {
         partitions.getFirst().produce("second").awaitAcknowledged();
         assertThat(startQueueOn(partitions.getLast())).isEqualTo(QueueResult.TOO_MANY);
         assertThat(startQueueOn(partitions.getFirst())).isEqualTo(QueueResult.OK);
-        var reports = cluster.network().hold(sent -> sent.message() instanceof HeapUsage usage && usage.partitions() >= 100);
+        var reports =
+                cluster.network().hold(sent -> sent.message() instanceof HeapUsage usage && usage.partitions() >= 100);
         cluster.runUntil(() -> reports.size() > 0, ofSeconds(1));
     }
 
     @Test
     void aFollowerThatHoldsTooMuchStopsItsLeaderFromAddingMore() {
         SimulatedPartition orders = cluster.createPartition("shop.orders");
-        var till = new TransactionalProducer(cluster, "shop.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
+        var till =
+                new TransactionalProducer(cluster, "shop.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
         assertThat(cluster.await(till.init())).isTrue();
         for (SimulatedNode from : cluster.nodes()) {
             cluster.nodes().forEach(to -> to.broker().receive(from.broker().self(), new HeapUsage(100, 0, 200, 0)));
@@ -52,7 +54,10 @@ class HeapLimitsTest {
         cluster.runFor(ofMillis(100));
 
         assertThat(orders.produce("first").awaitOutcome()).isEqualTo(Outcome.HEAP_FULL);
-        assertThat(cluster.await(new TransactionalProducer(cluster, "shop.new", TransactionalProducer.Protocol.KIP_890, ofSeconds(30)).init())).isFalse();
+        assertThat(cluster.await(new TransactionalProducer(
+                                cluster, "shop.new", TransactionalProducer.Protocol.KIP_890, ofSeconds(30))
+                        .init()))
+                .isFalse();
 
         cluster.runFor(ofSeconds(11));
         orders.produce("first").awaitAcknowledged();
@@ -61,7 +66,11 @@ class HeapLimitsTest {
     private QueueResult startQueueOn(SimulatedPartition partition) {
         QueueDesk desk = partition.leader().broker().service(QueueDesk.class);
         var start = new QueueOrder(partition.id(), QueueOrder.Verb.START, 0);
-        return cluster.await(desk.order("g", 1, List.of(start))).values().iterator().next().result();
+        return cluster.await(desk.order("g", 1, List.of(start)))
+                .values()
+                .iterator()
+                .next()
+                .result();
     }
 
     @Test

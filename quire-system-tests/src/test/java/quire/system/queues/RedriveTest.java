@@ -1,36 +1,36 @@
 package quire.system.queues;
 
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import java.util.Base64;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quire.kafka.api.queue.DeadLetterHeaders;
 import quire.system.Await;
 
@@ -53,7 +53,8 @@ class RedriveTest extends TenantWithQueues {
 
     @ParameterizedTest
     @CsvSource({"crash, 0, 0", "expired-copies, 0, 2", "expired-letter, 1, 0", "expired-both, 1, 2"})
-    void redriveThatFindsAStepWrittenButNotSavedWritesNothingTwice(String name, int goneLetters, int goneCopies) throws Exception {
+    void redriveThatFindsAStepWrittenButNotSavedWritesNothingTwice(String name, int goneLetters, int goneCopies)
+            throws Exception {
         createQueueWithLetters(name);
         List<String> jobs = numbered(2);
         jobs.forEach(job -> producer.send(letter(name, name, name, job)));
@@ -75,16 +76,30 @@ class RedriveTest extends TenantWithQueues {
                                         .getFirst()
                                         .producerId()));
 
-        admin.alterConsumerGroupOffsets(name + "-redrive", Map.of(letters, halfDone)).all().get();
+        admin.alterConsumerGroupOffsets(name + "-redrive", Map.of(letters, halfDone))
+                .all()
+                .get();
         assertThat(quire("redrive " + name)).contains("Redrove 2 messages");
         assertThat(valuesIn(name)).isEqualTo(jobs);
         var source = new TopicPartition(name, 0);
-        admin.deleteRecords(Map.of(letters, RecordsToDelete.beforeOffset(goneLetters), source, RecordsToDelete.beforeOffset(goneCopies))).all().get();
+        admin.deleteRecords(Map.of(
+                        letters,
+                        RecordsToDelete.beforeOffset(goneLetters),
+                        source,
+                        RecordsToDelete.beforeOffset(goneCopies)))
+                .all()
+                .get();
 
-        admin.alterConsumerGroupOffsets(name + "-redrive", Map.of(letters, halfDone)).all().get();
+        admin.alterConsumerGroupOffsets(name + "-redrive", Map.of(letters, halfDone))
+                .all()
+                .get();
         assertThat(quire("redrive " + name)).contains("Redrove " + (2 - goneLetters));
 
-        assertThat(admin.listOffsets(Map.of(source, OffsetSpec.latest())).partitionResult(source).get().offset()).isEqualTo(2);
+        assertThat(admin.listOffsets(Map.of(source, OffsetSpec.latest()))
+                        .partitionResult(source)
+                        .get()
+                        .offset())
+                .isEqualTo(2);
     }
 
     @Test
@@ -149,14 +164,18 @@ class RedriveTest extends TenantWithQueues {
         try (var large = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             large.send(letter("vast", "vast", "vast", "x".repeat(20 << 20))).get();
         }
-        String credentials = Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
-        var request = HttpRequest.newBuilder(URI.create("https://%s/api/queue/redrive?name=vast".formatted(cluster.node(1).httpAddress())))
+        String credentials =
+                Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
+        var request = HttpRequest.newBuilder(URI.create("https://%s/api/queue/redrive?name=vast"
+                        .formatted(cluster.node(1).httpAddress())))
                 .POST(HttpRequest.BodyPublishers.noBody())
                 .headers("Authorization", "Basic " + credentials, "Content-Type", "application/json")
                 .build();
 
-        try (HttpClient http = HttpClient.newBuilder().sslContext(security.trust).build()) {
-            assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body()).contains("\"redriven\":1");
+        try (HttpClient http =
+                HttpClient.newBuilder().sslContext(security.trust).build()) {
+            assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+                    .contains("\"redriven\":1");
         }
 
         assertThat(valuesIn("vast")).map(String::length).containsExactly(20 << 20);

@@ -177,9 +177,9 @@ public final class QueueState {
     }
 
     /** Whether compaction no longer spares its messages. */
-public boolean isAbandonedAt(long nowMillis) {
-return isUnattended() && sparedUntilMillis <= nowMillis;
-}
+    public boolean isAbandonedAt(long nowMillis) {
+        return isUnattended() && sparedUntilMillis <= nowMillis;
+    }
 
     void spareUntil(long millis) {
         sparedUntilMillis = millis;

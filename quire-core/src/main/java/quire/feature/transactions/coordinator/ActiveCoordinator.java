@@ -1,6 +1,5 @@
 package quire.feature.transactions.coordinator;
 
-import quire.spi.HeapRoom;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +26,7 @@ import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.ControlLog;
+import quire.spi.HeapRoom;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
 
@@ -74,7 +74,8 @@ final class ActiveCoordinator implements TransactionRules.Facts {
         this.limits = new IdLimits(
                 node.cluster().catalog().tenants(),
                 this::table,
-                () -> JournalCoordinator.allActiveOn(node).map(ActiveCoordinator::table), () -> node.service(HeapRoom.class).fullness(HeapRoom.Use.TRANSACTIONAL_IDS, journal.id()));
+                () -> JournalCoordinator.allActiveOn(node).map(ActiveCoordinator::table),
+                () -> node.service(HeapRoom.class).fullness(HeapRoom.Use.TRANSACTIONAL_IDS, journal.id()));
         this.sender = new DecisionSender(node);
         table().unsettled().forEach(sender::follow);
     }

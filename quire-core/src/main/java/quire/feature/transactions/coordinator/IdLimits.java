@@ -1,7 +1,7 @@
 package quire.feature.transactions.coordinator;
 
-import java.util.function.DoubleSupplier;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quire.feature.transactions.state.TransactionRow;
@@ -21,8 +21,8 @@ final class IdLimits {
 
     private static final long TENANT_BYTES = JOURNAL_BYTES / 4;
 
-/** A tenant with less than this goes on for a while after others have filled the heap's share. */
-private static final long SMALL_TENANT_BYTES = 16 << 10;
+    /** A tenant with less than this goes on for a while after others have filled the heap's share. */
+    private static final long SMALL_TENANT_BYTES = 16 << 10;
 
     private static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
 
@@ -32,14 +32,18 @@ private static final long SMALL_TENANT_BYTES = 16 << 10;
     private final Tenants tenants;
     private final Supplier<TransactionTable> table;
     private final Supplier<Stream<TransactionTable>> ledTables;
-private final DoubleSupplier heapFullness;
+    private final DoubleSupplier heapFullness;
 
     /**
      * @param ledTables those of all the journals that this node leads
      * @param heapFullness see {@link quire.spi.HeapRoom}
      */
-    IdLimits(Tenants tenants, Supplier<TransactionTable> table, Supplier<Stream<TransactionTable>> ledTables, DoubleSupplier heapFullness) {
-this.heapFullness = heapFullness;
+    IdLimits(
+            Tenants tenants,
+            Supplier<TransactionTable> table,
+            Supplier<Stream<TransactionTable>> ledTables,
+            DoubleSupplier heapFullness) {
+        this.heapFullness = heapFullness;
         this.tenants = tenants;
         this.table = table;
         this.ledTables = ledTables;
@@ -52,7 +56,8 @@ this.heapFullness = heapFullness;
     boolean hasRoomForPartitions(TransactionRow row, int more) {
         return row.enlisted().size() + more <= MAX_PARTITIONS
                 && fullnessInBytes(Topic.tenantOf(row.transactionalId())) < 2
-                && table.get().weight() < 2 * JOURNAL_BYTES && hasHeapFor(Topic.tenantOf(row.transactionalId()), 1.5);
+                && table.get().weight() < 2 * JOURNAL_BYTES
+                && hasHeapFor(Topic.tenantOf(row.transactionalId()), 1.5);
     }
 
     private boolean hasHeapFor(String tenant, double shares) {

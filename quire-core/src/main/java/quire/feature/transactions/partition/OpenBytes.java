@@ -53,7 +53,7 @@ final class OpenBytes {
     boolean leaveRoomBeside(OpenBytes others, long pieceId, String tenant, double heapFullness) {
         long ofPiece = byPiece.getOrDefault(pieceId, 0L) + others.byPiece.getOrDefault(pieceId, 0L);
         long ofTenant = byTenant.getOrDefault(tenant, 0L) + others.byTenant.getOrDefault(tenant, 0L);
-boolean isAmple = total + others.total < PER_JOURNAL && heapFullness < 1;
+        boolean isAmple = total + others.total < PER_JOURNAL && heapFullness < 1;
         return heapFullness < 2 && ofPiece < PER_PIECE && ofTenant < (isAmple ? PER_TENANT : ASSURED_PER_TENANT);
     }
 }

@@ -75,8 +75,8 @@ public final class PartitionTransactions implements JournalStateMachine {
     }
 
     public long openWeight() {
-return openBytes.total();
-}
+        return openBytes.total();
+    }
 
     OpenBytes openBytes() {
         return openBytes;

@@ -1,6 +1,5 @@
 package quire.feature.transactions.partition;
 
-import quire.spi.HeapRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import quire.model.entry.Marker;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
 import quire.spi.ControlLog;
+import quire.spi.HeapRoom;
 import quire.spi.JournalContext;
 import quire.spi.JournalView;
 import quire.spi.NodeContext;
@@ -104,7 +104,13 @@ final class TransactionWriter {
     }
 
     boolean hasRoomIn(long pieceId, String tenant) {
-        return committed.openBytes().leaveRoomBeside(uncommittedBytes, pieceId, tenant, node.service(HeapRoom.class).fullness(HeapRoom.Use.OPEN_TRANSACTIONS, journal.id()));
+        return committed
+                .openBytes()
+                .leaveRoomBeside(
+                        uncommittedBytes,
+                        pieceId,
+                        tenant,
+                        node.service(HeapRoom.class).fullness(HeapRoom.Use.OPEN_TRANSACTIONS, journal.id()));
     }
 
     /** The producer must have none open in the piece. */

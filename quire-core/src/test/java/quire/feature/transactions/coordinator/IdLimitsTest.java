@@ -30,8 +30,11 @@ class IdLimitsTest {
     private final LoneCoordinator coordinator = new LoneCoordinator();
     private final ClusterState cluster = new ClusterState();
     private double heapFullness;
-    private final IdLimits limits =
-            new IdLimits(cluster.catalog().tenants(), () -> coordinator.table, () -> Stream.of(coordinator.table), () -> heapFullness);
+    private final IdLimits limits = new IdLimits(
+            cluster.catalog().tenants(),
+            () -> coordinator.table,
+            () -> Stream.of(coordinator.table),
+            () -> heapFullness);
 
     @Test
     void fullHeapsRefuseLargeTenantsFirstAndNewIdsBeforeTransactions() {

@@ -11,7 +11,7 @@ import quire.feature.transactions.protocol.ProducerSession;
 class OpenBytesTest {
     private final OpenBytes committed = new OpenBytes();
     private final OpenBytes uncommitted = new OpenBytes();
-private double heapFullness;
+    private double heapFullness;
 
     /** It takes 1 KiB. */
     private static List<OpenTransaction> oneOf(String tenant) {

@@ -23,8 +23,8 @@ import quire.model.entry.BatchBytes;
 final class DeadLetterBatch {
     private static final int USUAL_BYTES = 512 << 10;
 
-/** Each batch of letters inflates its source from the start, so that must take few of them. */
-private static final int MAX_INFLATED_BYTES = 8 << 20;
+    /** Each batch of letters inflates its source from the start, so that must take few of them. */
+    private static final int MAX_INFLATED_BYTES = 8 << 20;
 
     /** Room for the headers that a letter gains, with the longest names. */
     private static final int POSTMARK_BYTES = 4 << 10;
@@ -65,8 +65,7 @@ private static final int MAX_INFLATED_BYTES = 8 << 20;
                 if (causes.firstAfter(offset) instanceof OffsetMap.Run<Range> cause
                         && cause.from() <= offset
                         && !(postmark.readsCommitted() && aborts.cover(batch))) {
-                    if (BatchRewriter.codecOf(batch) != codec
-                            || !hasRoom(letters, message.sizeBytes())) {
+                    if (BatchRewriter.codecOf(batch) != codec || !hasRoom(letters, message.sizeBytes())) {
                         return false;
                     }
                     letters.add(message, headersFor(offset, cause.value(), aborts.cover(batch)));
@@ -84,7 +83,9 @@ private static final int MAX_INFLATED_BYTES = 8 << 20;
     }
 
     private static boolean hasRoom(MessageCopies letters, long bytes) {
-        return letters.count() == 0 || (letters.compressedBytes() + bytes <= USUAL_BYTES && letters.sizeBytes() + bytes <= MAX_INFLATED_BYTES);
+        return letters.count() == 0
+                || (letters.compressedBytes() + bytes <= USUAL_BYTES
+                        && letters.sizeBytes() + bytes <= MAX_INFLATED_BYTES);
     }
 
     private List<Map.Entry<String, String>> headersFor(long offset, Range cause, boolean isAborted) {

@@ -1,7 +1,5 @@
 package quire.kafka.api.queue;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -32,6 +31,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueHost;
@@ -87,7 +87,8 @@ class ExtremeBatchesTest {
                 .toArray(SimpleRecord[]::new);
         var postmark = new QueueHost.Postmark(JOBS, 0, "acme.workers", false, false, FAILED);
 
-        QueueHost.Letters first = new DeadLetterBatch(postmark, List.of(new Range(0, 100, Fate.REJECTED, 1, 0)), Aborts.NONE, 1)
+        QueueHost.Letters first = new DeadLetterBatch(
+                        postmark, List.of(new Range(0, 100, Fate.REJECTED, 1, 0)), Aborts.NONE, 1)
                 .build(new MessageWalk(List.of(batchOf(CompressionType.GZIP, messages))));
 
         assertThat(first.endOffset()).isEqualTo(letters);

@@ -1,8 +1,8 @@
 package org.apache.kafka.coordinator.group;
 
 import java.lang.ref.Reference;
-import java.util.List;
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
