@@ -60,6 +60,8 @@ final class InSyncSetManager {
     void tick(Topology topology) {
         tick++;
         List<ReplicaProgress> running = running(set.awaited());
+        // Connections share the leader's own full link unevenly. Dropping the follower that is behind would free none of it.
+        boolean isOwnLinkFull = feeds.values().stream().allMatch(FollowerFeed::isLinkFull);
         for (ReplicaProgress progress : running) {
             long othersEnd = log.end();
             long othersRound = own.round;
@@ -69,7 +71,7 @@ final class InSyncSetManager {
                     othersRound = Math.min(othersRound, other.round);
                 }
             }
-            if (progress != own) {
+            if (progress != own && !isOwnLinkFull) {
                 progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
             }
         }
