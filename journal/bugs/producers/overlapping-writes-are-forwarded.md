@@ -30,9 +30,16 @@ These are the places where a partition's messages stepped back. No message faile
 
 A first version had two steps back for Java in the moves. We inferred that a connection which had stayed at a node was made to wait when its partition came back, and so passed for one that had been to the new leaders. Such a connection no longer waits.
 
-**Cost.** For up to five minutes after a change, such a producer's writes take a second hop, at 1 MiB for each round trip, and depend on both nodes. A round that takes over 3 s is refused in doubt.
+**Two regressions,** which an independent test of the change found.
+
+1. A round was given up after 3 s. A burst on a full link therefore stored 68 of 600 messages twice, with no fault. A round now has its request's timeout, for as long as the link is full or the new leader answers that it has the round in hand.
+   A plain long timeout would have stalled the client for 30 s whenever a question was lost (`FrontEndCallTest.aPatientQuestion…`).
+2. Amid an upgrade, writes with `acks=0` were gathered for 2.5 s for a leader of 0.2.0, which declines them, and then all lost. Nothing is forwarded now until the cluster is finalised (`ForwardedWriteTest.nothingIsGathered…`).
+
+**Cost.** For up to five minutes after a change, such a producer's writes take a second hop, at 1 MiB for each round trip, and depend on both nodes.
 A new connection's first write to a partition that has just arrived waits about 30 ms. With `retries=0`, Java is told `NOT_LEADER_OR_FOLLOWER` of a batch that is stored, as it can be at any failover.
 
 **Left.** kafkajs at a stop, in maintenance, and at a demotion that isn't for the disk. Any client at a failure. A producer whose requests overlap for the first time just after a refusal.
+One that refreshes its metadata while its forwarded writes are over 6 s behind.
 
 **Tests.** `OverlappingWriteTest`, `WriteReceiptsTest`, `ForwardedWriteTest.aNodeThatIsDemotedForItsDisk…`.

@@ -36,6 +36,6 @@ A recorded check on saturated cores had seen the same verdict, `broken_links`, r
 Two stalled journals can hold up other journals' large batches for 2.3 s. A node that a neighbour starves keeps its journals, and its tenants stay slow.
 
 **Left** at the time were consumers whose load rose slowly, and late nodes' hot journals. [Both are fixed](consumers-fill-a-link.md).
-Under lasting saturation, the slowest writes waited about 50 s where a fair share would have given 8, and we didn't find out why.
+Under lasting saturation, the slowest writes waited about 50 s where a fair share would have given 8, [for two reasons](a-full-link-dropped-followers.md).
 
 **Tests.** `SaturationTest`, `SendBacklogTest`, `InFlightWindowTest.largeBatches…`, `LargeStartTest.aNodeIsNotDemoted…`.

@@ -13,6 +13,11 @@ public interface FrontEndPeers extends ClusterView {
      * within a few seconds, if it gives no answer. The caller bounds how many are outstanding.
      */
     default CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
+        return askFrontEnd(node, question, 0);
+    }
+
+    /** The same, but it waits so long while the question crosses a full link, or is being worked on. It needs cluster version 2. */
+    default CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question, int timeoutMillis) {
         return WatchedFuture.completedFuture(Optional.empty());
     }
 

@@ -1,5 +1,7 @@
 package quire.replication;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ class FullLinkTest {
     private final long[] sentEnd = new long[3];
     private final long[] flushedEnd = new long[3];
     private final List<JournalRequest> requests = new ArrayList<>();
+    private final List<Integer> fullLinks = new ArrayList<>();
     private final JournalLeader leader = lead();
 
     @Test
@@ -56,6 +59,18 @@ class FullLinkTest {
 
         assertThat(requests).isEmpty();
         assertThat(log.committedEnd()).isEqualTo(before + 200 * BATCHES_A_TICK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerThatLagsOnAFullLinkIsDroppedUnlessTheOtherLinkIsFullToo(boolean areBothFull) {
+        run(2 * Ticks.PER_SECOND, BATCHES_A_TICK);
+        assertThat(requests).contains(new JournalRequest.ProposeInSync(0, 1, List.of(LEADER, IN_SYNC, BEHIND)));
+        fullLinks.addAll(areBothFull ? List.of(IN_SYNC.node(), BEHIND.node()) : List.of(BEHIND.node()));
+
+        run(5 * Ticks.PER_SECOND, 0);
+
+        assertThat(requests.contains(new JournalRequest.ProposeInSync(0, 1, List.of(LEADER, IN_SYNC)))).isEqualTo(!areBothFull);
     }
 
     private void run(int ticks, int batchesToTheThird) {
@@ -106,6 +121,11 @@ class FullLinkTest {
             if (!(request instanceof JournalRequest.ReportFloor)) {
                 requests.add(request);
             }
+        }
+
+        @Override
+        public boolean isLinkFull(int node) {
+            return fullLinks.contains(node);
         }
 
         @Override

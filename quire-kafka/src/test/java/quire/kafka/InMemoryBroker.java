@@ -493,7 +493,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
+    public CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question, int timeoutMillis) {
         return otherFrontEnd.apply(question).handle((answer, _) -> Optional.ofNullable(answer));
     }
 

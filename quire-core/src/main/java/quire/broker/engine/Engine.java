@@ -242,8 +242,8 @@ public final class Engine implements Broker {
     }
 
     @Override
-    public CompletableFuture<Optional<byte[]>> askFrontEnd(int peer, byte[] question) {
-        return onEngine(answer -> node.frontEndCalls.ask(peer, question, answer));
+    public CompletableFuture<Optional<byte[]>> askFrontEnd(int peer, byte[] question, int timeoutMillis) {
+        return onEngine(answer -> node.frontEndCalls.ask(peer, question, timeoutMillis, answer));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofSeconds;
+import java.util.concurrent.CompletableFuture;
+import quire.protocol.FrontEndMessage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +39,42 @@ class FrontEndCallTest extends OneJournalStory {
         cluster.await(a.broker().sync());
 
         assertThat(ask()).isEmpty();
+    }
+
+    @Test
+    void aPatientQuestionWaitsForASlowAnswer() {
+        var slow = new CompletableFuture<byte[]>();
+        b.broker().answerWith(KIND, _ -> slow);
+        var answer = askPatiently(QUESTION);
+
+        cluster.runFor(ofSeconds(20));
+        slow.complete(QUESTION);
+
+        assertThat(cluster.await(answer)).isPresent();
+    }
+
+    @Test
+    void aPatientQuestionWaitsWhileItCrossesAFullLink() {
+        cluster.network().limitLinksOf(a, 100_000);
+        var answer = askPatiently(new byte[500_000]);
+
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.await(answer)).isPresent();
+    }
+
+    @Test
+    void aPatientQuestionThatWasLostIsSoonGivenUp() {
+        cluster.network().hold(sent -> sent.message() instanceof FrontEndMessage.Question);
+        var answer = askPatiently(QUESTION);
+
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(answer).isCompletedWithValue(Optional.empty());
+    }
+
+    private CompletableFuture<Optional<byte[]>> askPatiently(byte[] body) {
+        return a.broker().askFrontEnd(b.id(), new ByteWriter().int32(KIND).bytes(body).toArray(), 30_000);
     }
 
     private Optional<byte[]> ask() {

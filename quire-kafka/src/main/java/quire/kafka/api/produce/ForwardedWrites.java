@@ -32,9 +32,8 @@ final class ForwardedWrites {
     static final long DECLINED = -2;
 
     /** Longer than a forwarder's round can last. */
-    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(WriteForwarder.LONGEST_ROUND_MILLIS + 1000);
 
-    private static final int UNANSWERED_TIMEOUT_MILLIS = 30_000;
 
     /** @param fingerprint by which its retry would be known, or {@link RetryStyle#NO_FINGERPRINT} */
     record Write(long topic, int partition, BatchBytes batch, long fingerprint, boolean wantsAnswer) {
@@ -72,11 +71,11 @@ final class ForwardedWrites {
     }
 
     /** @param sendsClientOn whether the asker will refuse those that have fingerprints, though they are stored */
-    static byte[] question(int from, boolean sendsClientOn, List<Write> writes) {
+    static byte[] question(int from, boolean sendsClientOn, int timeoutMillis, List<Write> writes) {
         return new ByteWriter()
                 .int32(KIND)
                 .int32(from)
-                .bool(sendsClientOn)
+                .bool(sendsClientOn).int32(timeoutMillis)
                 .list(writes, Write::write)
                 .toArray();
     }
@@ -85,10 +84,11 @@ final class ForwardedWrites {
     CompletableFuture<byte[]> answer(ByteReader question) {
         int from = question.int32();
         boolean sendsClientOn = question.bool();
+int timeoutMillis = question.int32();
         var connection = new ProducerConnection(System.nanoTime(), () -> false);
         connection.keepOrder();
         List<CompletableFuture<Long>> offsets = question.list(Write::read).stream()
-                .map(write -> deliver(from, write, connection, sendsClientOn))
+                .map(write -> deliver(from, write, new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, timeoutMillis, connection, write.wantsAnswer()), sendsClientOn))
                 .toList();
         return WatchedFuture.allOf(offsets.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
             var out = new ByteWriter();
@@ -98,14 +98,14 @@ final class ForwardedWrites {
     }
 
     private CompletableFuture<Long> deliver(
-            int from, Write write, ProducerConnection connection, boolean sendsClientOn) {
+            int from, Write write, RetryContext retry, boolean sendsClientOn) {
         if (!(broker.cluster().catalog().topic(write.topic()) instanceof Topic topic)) {
             return completedFuture(DECLINED);
         }
         note(new Source(from, write.topic()));
         long partitionId = topic.partitionId(write.partition());
         OptionalLong stored = receipts.take(partitionId, write.fingerprint());
-        return (stored.isPresent() ? completedFuture(stored.getAsLong()) : append(topic, write, connection))
+        return (stored.isPresent() ? completedFuture(stored.getAsLong()) : append(topic, write, retry))
                 .thenApply(offset -> {
                     if (sendsClientOn && offset >= 0 && write.fingerprint() != RetryStyle.NO_FINGERPRINT) {
                         receipts.add(partitionId, write.fingerprint(), offset);
@@ -114,11 +114,7 @@ final class ForwardedWrites {
                 });
     }
 
-    private CompletableFuture<Long> append(Topic topic, Write write, ProducerConnection connection) {
-        // A client that is answered sends it again once the forwarder gives up.
-        int timeoutMillis = write.wantsAnswer() ? 0 : UNANSWERED_TIMEOUT_MILLIS;
-        var retry = new RetryContext(
-                Broker.NO_EPOCH, RetryStyle.SAME_BYTES, timeoutMillis, connection, write.wantsAnswer());
+    private CompletableFuture<Long> append(Topic topic, Write write, RetryContext retry) {
         var offset = new WatchedFuture<Long>();
         write.batch().stamp(-1, -1);
         broker.produce(

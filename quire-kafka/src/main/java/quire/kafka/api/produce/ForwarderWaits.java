@@ -29,9 +29,9 @@ final class ForwarderWaits {
     private static final long NAGLES_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
     /** For all the waits of one spell, since writes must resume within 10 s of a fault, however many partitions have moved. */
-    private static final long ANSWERED_PATIENCE_NANOS = MILLISECONDS.toNanos(2000);
+    private static final long OLD_LEADERS_PATIENCE_NANOS = MILLISECONDS.toNanos(2000);
 
-    private static final long UNANSWERED_PATIENCE_NANOS = MILLISECONDS.toNanos(6500);
+    private static final long FORWARDERS_PATIENCE_NANOS = MILLISECONDS.toNanos(6500);
     private static final long SPELL_NANOS = MILLISECONDS.toNanos(PartitionLocator.RECENT_MILLIS);
 
     /** A client that wrote to the partition here so lately hasn't been to another node and back. */
@@ -94,13 +94,14 @@ final class ForwarderWaits {
             spellStartNanos = startNanos;
             waitedNanos = 0;
         }
+boolean isAnyForwarding = sources.stream()
+                        .anyMatch(source ->
+                                !forwarded.forwardersOf(source.topic()).isEmpty());
         // A request that has waited behind the last wait was sent before that one's delay ended.
         boolean mayHoldBytes = first.client != ClientProfile.JAVA
                 && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
-                && sources.stream()
-                        .anyMatch(source ->
-                                !forwarded.forwardersOf(source.topic()).isEmpty());
-        long patienceNanos = first.wantsAnswer ? ANSWERED_PATIENCE_NANOS : UNANSWERED_PATIENCE_NANOS;
+                && isAnyForwarding;
+        long patienceNanos = isAnyForwarding ? FORWARDERS_PATIENCE_NANOS : OLD_LEADERS_PATIENCE_NANOS;
         return WatchedFuture.completedFuture(sources)
                 .thenComposeAsync(
                         this::whenAnswered,

@@ -42,6 +42,8 @@ import quire.model.metadata.Topology;
  * <p>One round of questions is open at a time. The writes keep their requests' memory meanwhile, which bounds them.
  */
 final class WriteForwarder {
+    static final int LONGEST_ROUND_MILLIS = 60_000;
+
     private static final int ROUND_BYTES = 1 << 20;
 
     /** Shorter than a question's deadline, so a write is repeated only if it was declined, and never if it is in doubt. */
@@ -122,9 +124,7 @@ final class WriteForwarder {
 
     private boolean mayForward(Write write, int leader) {
         Topology topology = broker.cluster().topology();
-        boolean suitsClient = !write.wantsAnswer()
-                || (overlaps.getAsBoolean() && broker.cluster().versions().allows(2));
-        return suitsClient
+        return (!write.wantsAnswer() || overlaps.getAsBoolean()) && broker.cluster().versions().allows(2)
                 && broker.servingState() == ServingState.SERVING
                 && topology.node(broker.nodeId()) instanceof NodeInfo own
                 && (mayKeepClients(own)
@@ -239,11 +239,11 @@ final class WriteForwarder {
     /** Leaves in the list those that remain unsettled. */
     private CompletableFuture<Void> ask(int leader, List<Pending> some) {
         boolean sendsClientOn = !broker.cluster().topology().mayLead(broker.nodeId());
+int timeoutMillis = Math.min(some.getFirst().retry.timeoutMillis(), LONGEST_ROUND_MILLIS);
         byte[] question = ForwardedWrites.question(
-                broker.nodeId(),
-                sendsClientOn,
+                broker.nodeId(), sendsClientOn, timeoutMillis,
                 some.stream().map(one -> one.write).toList());
-        return broker.askFrontEnd(leader, question)
+        return broker.askFrontEnd(leader, question, timeoutMillis)
                 .thenAcceptAsync(
                         answer -> answer.map(ByteReader::new)
                                 .ifPresent(in -> some.removeIf(one -> trySettle(one, in.int64(), sendsClientOn))),
