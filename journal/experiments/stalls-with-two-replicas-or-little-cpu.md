@@ -25,7 +25,7 @@ In [a run of thirty nodes](operations-on-thirty-nodes.md#a-failed-run-of-frozen-
 | The second | 3.0 s | 4.5 s |
 | The third | 2.7 s | 3.9 s |
 
-The long wait began before the freeze. By then 120,000 messages were waiting from the warm-up, and the oldest had waited 12 s. That figure rose by a second each second, the same before the freeze as after it.
+The long wait began before the freeze. By then 120,000 messages were waiting from the warm-up, and the oldest had waited at least 12 s. That figure rose by a second each second, the same before the freeze as after it.
 So the load was more than the cold nodes could carry, as the old run's was suspected to be. Nothing was lost, repeated or reordered, but 19,648 messages expired before they were read, so the run failed its verification.
 
 Default librdkafka's 11.5 to 14.3 s behind a front door, at a load average of over 100, wasn't made again.

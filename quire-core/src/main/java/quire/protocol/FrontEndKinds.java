@@ -1,7 +1,7 @@
 package quire.protocol;
 
-import quire.protocol.FrontEndMessage.Progress;
 import quire.protocol.FrontEndMessage.Answer;
+import quire.protocol.FrontEndMessage.Progress;
 import quire.protocol.FrontEndMessage.Question;
 import quire.spi.MessageFamily;
 
@@ -18,7 +18,11 @@ final class FrontEndKinds {
                     Answer.class,
                     (m, out) -> out.int64(m.id()).bool(m.declined()).bytes(m.body()),
                     in -> new Answer(in.int64(), in.bool(), in.bytes()))
-.add(90, Progress.class, (m, out) -> out.int64(m.id()).bool(m.isAnswer()), in -> new Progress(in.int64(), in.bool()));
+            .add(
+                    90,
+                    Progress.class,
+                    (m, out) -> out.int64(m.id()).bool(m.isAnswer()),
+                    in -> new Progress(in.int64(), in.bool()));
 
     private FrontEndKinds() {}
 }

@@ -1,8 +1,8 @@
 package quire.protocol;
 
-import quire.model.codec.Since;
 import quire.model.Message;
 import quire.model.PeerReply;
+import quire.model.codec.Since;
 
 /** One node's front end asks another's, in Kafka's own encoding, which means nothing to the engine. */
 public sealed interface FrontEndMessage extends Message {

@@ -60,7 +60,8 @@ final class InSyncSetManager {
     void tick(Topology topology) {
         tick++;
         List<ReplicaProgress> running = running(set.awaited());
-        // Connections share the leader's own full link unevenly. Dropping the follower that is behind would free none of it.
+        // Connections share the leader's own full link unevenly. Dropping the follower that is behind would free none
+        // of it.
         boolean isOwnLinkFull = feeds.values().stream().allMatch(FollowerFeed::isLinkFull);
         for (ReplicaProgress progress : running) {
             long othersEnd = log.end();

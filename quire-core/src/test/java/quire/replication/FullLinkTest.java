@@ -1,13 +1,13 @@
 package quire.replication;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Headroom;
 import quire.model.Message;
 import quire.model.Ticks;
@@ -70,7 +70,8 @@ class FullLinkTest {
 
         run(5 * Ticks.PER_SECOND, 0);
 
-        assertThat(requests.contains(new JournalRequest.ProposeInSync(0, 1, List.of(LEADER, IN_SYNC)))).isEqualTo(!areBothFull);
+        assertThat(requests.contains(new JournalRequest.ProposeInSync(0, 1, List.of(LEADER, IN_SYNC))))
+                .isEqualTo(!areBothFull);
     }
 
     private void run(int ticks, int batchesToTheThird) {

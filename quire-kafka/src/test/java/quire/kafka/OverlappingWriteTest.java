@@ -13,19 +13,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Change;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
 
-/** Plays Java's producer, without idempotence and with several requests in flight, while its partition changes leader. */
+/** Plays Java's producer or kafkajs, without idempotence and with several requests in flight, while its partition changes leader. */
 class OverlappingWriteTest {
     private static final String ORDERS = "shop.orders";
     private static final int OTHER_NODE = 2;
@@ -149,6 +152,38 @@ class OverlappingWriteTest {
                 .containsExactly("first", "second", "third");
     }
 
+    @Test
+    void aHealthyOldLeaderForwardsForKafkajsToo() {
+        assertThat(answersToKafkajs()).containsOnly(Errors.NONE);
+        assertThat(stored()).containsExactly("first", "second");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its retries can't be recognised, and newer sends overtake them",
+            withExceptions = AssertionError.class)
+    void aStoppingLeaderLeavesNoSendOfKafkajsToBeOvertaken() {
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
+
+        answersToKafkajs();
+        send(toNew, "third");
+
+        assertThat(offsets(toNew, 1)).containsExactly(2L);
+    }
+
+    private List<Errors> answersToKafkajs() {
+        try (var kafkajs = new RawClient(oldLeader.port)) {
+            oldLeader.broker.holdAppends(true);
+            for (String message : List.of("first", "second")) {
+                var records = MemoryRecords.withRecords(
+                        Compression.NONE, /* partitionLeaderEpoch= */ 0, Requests.records(message));
+                kafkajs.send(Requests.produce(ORDERS, 0, records), 7);
+            }
+            handOverOnceHeld(2);
+            return List.of(outcome(kafkajs), outcome(kafkajs));
+        }
+    }
+
     private NodeInfo oldNode() {
         return oldLeader.broker.cluster().topology().nodes().firstEntry().getValue();
     }
@@ -156,7 +191,11 @@ class OverlappingWriteTest {
     private void sendDuringTheHandover(String... messages) {
         oldLeader.broker.holdAppends(true);
         send(toOld, messages);
-        await("all wait for the handover", () -> oldLeader.broker.heldAppends() == messages.length);
+        handOverOnceHeld(messages.length);
+    }
+
+    private void handOverOnceHeld(int writes) {
+        await("all wait for the handover", () -> oldLeader.broker.heldAppends() == writes);
         oldLeader.broker.setLeader(0, OTHER_NODE);
         oldLeader.broker.holdAppends(false);
     }

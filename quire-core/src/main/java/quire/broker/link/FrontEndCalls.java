@@ -1,8 +1,6 @@
 package quire.broker.link;
 
 import java.util.HashMap;
-import quire.spi.PeerCalls;
-import quire.protocol.FrontEndMessage.Progress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,9 +10,11 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import quire.model.codec.ByteReader;
 import quire.protocol.FrontEndMessage.Answer;
+import quire.protocol.FrontEndMessage.Progress;
 import quire.protocol.FrontEndMessage.Question;
 import quire.spi.Inbox;
 import quire.spi.NodeService;
+import quire.spi.PeerCalls;
 import quire.spi.PeerCalls.Patience;
 
 /** Carries the front end's questions to other nodes, and theirs to it. The front end bounds how many are open. */
@@ -47,7 +47,9 @@ public final class FrontEndCalls implements NodeService {
 
     /** See {@link quire.broker.FrontEndPeers#askFrontEnd(int, byte[], int)}. */
     public void ask(int node, byte[] question, int timeoutMillis, CompletableFuture<Optional<byte[]>> answer) {
-        var patience = timeoutMillis > SILENCE_MILLIS ? Patience.repeating(timeoutMillis, ENQUIRY_MILLIS) : Patience.once(SILENCE_MILLIS);
+        var patience = timeoutMillis > SILENCE_MILLIS
+                ? Patience.repeating(timeoutMillis, ENQUIRY_MILLIS)
+                : Patience.once(SILENCE_MILLIS);
         var wait = new Wait(node, answer);
         long id = messenger.calls().open(Answer.class, patience, wait).id();
         waits.put(id, wait);
@@ -102,7 +104,9 @@ public final class FrontEndCalls implements NodeService {
 
     @Override
     public void tick() {
-        inHand.entrySet().removeIf(one -> one.getValue().isDone() && !messenger.isLinkFull(one.getKey().by()));
+        inHand.entrySet()
+                .removeIf(one -> one.getValue().isDone()
+                        && !messenger.isLinkFull(one.getKey().by()));
     }
 
     private void answer(int asker, Question question) {
@@ -116,6 +120,6 @@ public final class FrontEndCalls implements NodeService {
         var sent = frontEnd.apply(in)
                 .handle((body, failure) -> failure == null ? new Answer(question.id(), false, body) : declined)
                 .thenAcceptAsync(answer -> messenger.send(asker, answer), engine);
- inHand.put(new Asked(asker, question.id()), sent);
+        inHand.put(new Asked(asker, question.id()), sent);
     }
 }

@@ -1,15 +1,15 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofSeconds;
-import java.util.concurrent.CompletableFuture;
-import quire.protocol.FrontEndMessage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quire.model.codec.ByteWriter;
+import quire.protocol.FrontEndMessage;
 
 class FrontEndCallTest extends OneJournalStory {
     private static final int KIND = 7;
@@ -74,7 +74,8 @@ class FrontEndCallTest extends OneJournalStory {
     }
 
     private CompletableFuture<Optional<byte[]>> askPatiently(byte[] body) {
-        return a.broker().askFrontEnd(b.id(), new ByteWriter().int32(KIND).bytes(body).toArray(), 30_000);
+        return a.broker()
+                .askFrontEnd(b.id(), new ByteWriter().int32(KIND).bytes(body).toArray(), 30_000);
     }
 
     private Optional<byte[]> ask() {

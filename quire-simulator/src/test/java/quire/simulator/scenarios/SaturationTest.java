@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Message.Lane;
 import quire.model.ToController;
 import quire.model.metadata.JournalRow;
@@ -143,6 +144,19 @@ class SaturationTest {
         serveConsumers(7);
 
         assertThat(busy.journalsLed()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a queue, a full link looks like a faulty one",
+            withExceptions = AssertionError.class)
+    void consumersThatGraduallyFillALinkThatDropsTheExcessChangeNoLeader() {
+        serveConsumers(40);
+        cluster.network().limitLinksOf(busy, 30_000);
+
+        serveConsumers(20);
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
     }
 
     @Test

@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
 
@@ -25,6 +27,16 @@ class SlowDisksTest {
 
     @Test
     void writesResumeWithinTwentySecondsOfTheActiveControllersDeath(@TempDir Path home) throws Exception {
+        assertWritesResumeWithin(20, home);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The failover takes about twelve flushes in a row", withExceptions = TimeoutException.class)
+    void writesResumeWithinTenSecondsOfTheActiveControllersDeath(@TempDir Path home) throws Exception {
+        assertWritesResumeWithin(10, home);
+    }
+
+    private static void assertWritesResumeWithin(int seconds, Path home) throws Exception {
         assumeTrue(Equipment.available(false).contains(Equipment.FLUSH_HOOK), Equipment.FLUSH_HOOK.requirement);
         TestCluster cluster = TestCluster.ofNodes(3).javaOptions("-Xmx256m");
         try (var testbed = new Testbed(cluster, home, Set.of(Equipment.FLUSH_HOOK))) {
@@ -42,7 +54,7 @@ class SlowDisksTest {
 
                 controller.kill();
 
-                writeToAll(producer).get(20, TimeUnit.SECONDS);
+                writeToAll(producer).get(seconds, TimeUnit.SECONDS);
             } finally {
                 producer.close(Duration.ZERO);
                 cluster.killAll();

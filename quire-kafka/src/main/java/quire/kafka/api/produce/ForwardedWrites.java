@@ -34,7 +34,6 @@ final class ForwardedWrites {
     /** Longer than a forwarder's round can last. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(WriteForwarder.LONGEST_ROUND_MILLIS + 1000);
 
-
     /** @param fingerprint by which its retry would be known, or {@link RetryStyle#NO_FINGERPRINT} */
     record Write(long topic, int partition, BatchBytes batch, long fingerprint, boolean wantsAnswer) {
         void write(ByteWriter out) {
@@ -75,7 +74,8 @@ final class ForwardedWrites {
         return new ByteWriter()
                 .int32(KIND)
                 .int32(from)
-                .bool(sendsClientOn).int32(timeoutMillis)
+                .bool(sendsClientOn)
+                .int32(timeoutMillis)
                 .list(writes, Write::write)
                 .toArray();
     }
@@ -84,11 +84,16 @@ final class ForwardedWrites {
     CompletableFuture<byte[]> answer(ByteReader question) {
         int from = question.int32();
         boolean sendsClientOn = question.bool();
-int timeoutMillis = question.int32();
+        int timeoutMillis = question.int32();
         var connection = new ProducerConnection(System.nanoTime(), () -> false);
         connection.keepOrder();
         List<CompletableFuture<Long>> offsets = question.list(Write::read).stream()
-                .map(write -> deliver(from, write, new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, timeoutMillis, connection, write.wantsAnswer()), sendsClientOn))
+                .map(write -> deliver(
+                        from,
+                        write,
+                        new RetryContext(
+                                Broker.NO_EPOCH, RetryStyle.SAME_BYTES, timeoutMillis, connection, write.wantsAnswer()),
+                        sendsClientOn))
                 .toList();
         return WatchedFuture.allOf(offsets.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
             var out = new ByteWriter();
@@ -97,8 +102,7 @@ int timeoutMillis = question.int32();
         });
     }
 
-    private CompletableFuture<Long> deliver(
-            int from, Write write, RetryContext retry, boolean sendsClientOn) {
+    private CompletableFuture<Long> deliver(int from, Write write, RetryContext retry, boolean sendsClientOn) {
         if (!(broker.cluster().catalog().topic(write.topic()) instanceof Topic topic)) {
             return completedFuture(DECLINED);
         }

@@ -94,13 +94,11 @@ final class ForwarderWaits {
             spellStartNanos = startNanos;
             waitedNanos = 0;
         }
-boolean isAnyForwarding = sources.stream()
-                        .anyMatch(source ->
-                                !forwarded.forwardersOf(source.topic()).isEmpty());
+        boolean isAnyForwarding = sources.stream()
+                .anyMatch(source -> !forwarded.forwardersOf(source.topic()).isEmpty());
         // A request that has waited behind the last wait was sent before that one's delay ended.
-        boolean mayHoldBytes = first.client != ClientProfile.JAVA
-                && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
-                && isAnyForwarding;
+        boolean mayHoldBytes =
+                first.client != ClientProfile.JAVA && startNanos - lastEndNanos > NAGLES_DELAY_NANOS && isAnyForwarding;
         long patienceNanos = isAnyForwarding ? FORWARDERS_PATIENCE_NANOS : OLD_LEADERS_PATIENCE_NANOS;
         return WatchedFuture.completedFuture(sources)
                 .thenComposeAsync(

@@ -124,7 +124,8 @@ final class WriteForwarder {
 
     private boolean mayForward(Write write, int leader) {
         Topology topology = broker.cluster().topology();
-        return (!write.wantsAnswer() || overlaps.getAsBoolean()) && broker.cluster().versions().allows(2)
+        return (!write.wantsAnswer() || overlaps.getAsBoolean())
+                && broker.cluster().versions().allows(2)
                 && broker.servingState() == ServingState.SERVING
                 && topology.node(broker.nodeId()) instanceof NodeInfo own
                 && (mayKeepClients(own)
@@ -239,9 +240,11 @@ final class WriteForwarder {
     /** Leaves in the list those that remain unsettled. */
     private CompletableFuture<Void> ask(int leader, List<Pending> some) {
         boolean sendsClientOn = !broker.cluster().topology().mayLead(broker.nodeId());
-int timeoutMillis = Math.min(some.getFirst().retry.timeoutMillis(), LONGEST_ROUND_MILLIS);
+        int timeoutMillis = Math.min(some.getFirst().retry.timeoutMillis(), LONGEST_ROUND_MILLIS);
         byte[] question = ForwardedWrites.question(
-                broker.nodeId(), sendsClientOn, timeoutMillis,
+                broker.nodeId(),
+                sendsClientOn,
+                timeoutMillis,
                 some.stream().map(one -> one.write).toList());
         return broker.askFrontEnd(leader, question, timeoutMillis)
                 .thenAcceptAsync(
