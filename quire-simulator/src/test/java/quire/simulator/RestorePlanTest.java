@@ -272,17 +272,23 @@ class RestorePlanTest {
             writeFor(100, orders);
         }
         deleteRecords(orders, 5);
-        restartAll(old);
+        restartOnceItHasCheckpointed(orders.leader(), old);
         old.bucket().refuse(key -> key.contains("/catalog/"));
         old.runFor(ofMillis(3 * PERIOD_MILLIS));
 
-        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
+        Remains remains = Remains.of(old);
+        assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll).missing())
+                .singleElement()
+                .asString()
+                .startsWith("shop.orders:");
     }
 
-    /** Unlike healing, it leaves the bucket's faults alone. */
-    private static void restartAll(SimulatedCluster cluster) {
-        cluster.nodes().forEach(SimulatedNode::restart);
+    /** Any sooner, it would apply the last entries again, and so remember them. */
+    private static void restartOnceItHasCheckpointed(SimulatedNode node, SimulatedCluster cluster) {
         cluster.runFor(ofSeconds(10));
+        node.restart();
+        cluster.runFor(ofSeconds(5));
+        cluster.awaitPreferredLeaders();
     }
 
     private SimulatedCluster withAShortLivedTopic(int version, boolean restarts) {
@@ -294,10 +300,11 @@ class RestorePlanTest {
         writeFor(2 * PERIOD_MILLIS, brief, other);
         old.bucket().refuse(_ -> true);
         writeFor(PERIOD_MILLIS, other);
+        SimulatedNode itsLeader = brief.leader();
         deleteTopic(brief);
         writeFor(PERIOD_MILLIS, other);
         if (restarts) {
-            restartAll(old);
+            restartOnceItHasCheckpointed(itsLeader, old);
         }
         old.bucket().refuse(key -> !key.startsWith("backup/"));
         writeFor(PERIOD_MILLIS, other);
