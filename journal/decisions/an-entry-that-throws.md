@@ -17,4 +17,12 @@ node's shared log or window half changed. Applying touches only the journal's ow
 - The replica resigns once, in case the fault is its own memory, and doesn't call itself unfit, which would put the whole
   node on probation. If it is elected again it keeps the title. Resigning each time would pass the journal around for ever.
 
-**Not done.** `accept-loss` can't discard the entry, so a journal whose replicas have all met it waits for a fixed version.
+**Not done.** `accept-loss` can't discard the entry, so a journal whose replicas have all met it waits for a fixed version. Three ways out were traced through the code, and none was built:
+
+| way out | why not |
+|---|---|
+| On the operator's word, the leader steps over the entry, and the others copy its state | That state may hold part of the entry, such as a piece without its transactions' rows. It would answer wrongly from then on, on all three replicas. A skipped batch also makes every later one of its partition throw |
+| Go back to the last checkpoint, and cut the log before the entry | Checkpoints go on for the node's other journals, so within 5 s the last one has the half-applied state too. Holding them back would stop those journals |
+| Apply each entry to a copy of the state first | The state machines change in place, so that costs a copy for each entry |
+
+Waiting loses nothing, whereas the first would. If no fixed version can be waited for, empty disks and `accept-loss`, or a restore, get past it.

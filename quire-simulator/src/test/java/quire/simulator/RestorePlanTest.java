@@ -277,7 +277,8 @@ class RestorePlanTest {
         old.runFor(ofMillis(3 * PERIOD_MILLIS));
 
         Remains remains = Remains.of(old);
-        assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll).missing())
+        assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
+                        .missing())
                 .singleElement()
                 .asString()
                 .startsWith("shop.orders:");
@@ -304,6 +305,7 @@ class RestorePlanTest {
         deleteTopic(brief);
         writeFor(PERIOD_MILLIS, other);
         if (restarts) {
+            old.bucket().refuse(key -> !key.matches("(nodes|owner|heir)/.*"));
             restartOnceItHasCheckpointed(itsLeader, old);
         }
         old.bucket().refuse(key -> !key.startsWith("backup/"));

@@ -80,13 +80,19 @@ final class MapRebuild {
                 .thenApplyAsync(_ -> chainAll(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
-                            boolean isSure = (damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty())
-                                    || gaps.count() == 0;
+                            boolean isSure = gaps.count() == 0 || mayHaveGaps();
                             CompletableFuture<Void> made =
                                     isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
                             return made.thenRun(gaps::requireNone);
                         },
                         term.engine);
+    }
+
+    /** A leader that runs 0.2.0 would sweep up and search past what such a map lacks. */
+    private boolean mayHaveGaps() {
+        return damage.confirmsUnfound(unfoundOffsets, listed)
+                && !chains.isEmpty()
+                && term.service.node.cluster().versions().allows(2);
     }
 
     private MapGaps chainAll() {
