@@ -19,6 +19,7 @@ overflowed the commit's metadata and stopped every redrive, so the oldest are no
 **Not chosen.** A transaction would commit letters and place together, but queues read uncommitted messages by default, so they would get every aborted try.
 
 **Cost.** A step's batches go one after another, to twelve origins at most, so letters that alternate between many partitions are redriven more slowly. A half-done step relies on its partitions remembering
-the producer, which they do until its messages have been deleted.
+the producer, which they do for a day, and for as long as its messages are retained. So it is repeated safely after retention has taken its letters, its copies or both.
+Only a step that is finished over a day late, when its copies are gone too, writes them again. Nothing is then left to show whether they were written, and a duplicate is the lesser harm.
 
 **Tests.** `RedriveTest`.

@@ -1,7 +1,7 @@
 # Some state was admitted whatever the nodes' heaps
 <!-- index: Storage | followers report what they hold, and transactions' limits follow the heap -->
 
-**Found by** an independent test of load and size, and a review of [the first fix](written-partitions-exhausted-the-heap.md), both by reading.
+**Found by** an independent test of load and size, and a review of [the first fix](written-partitions-exhaust-the-heap.md), both by reading.
 
 **Cause.** Transactional ids could take 16 MiB in each of 30 journals, and open transactions 8 MiB in every other. A queue's start opened a partition without asking. And a leader counted only what it held itself,
 though a follower must apply whatever is committed.

@@ -12,6 +12,6 @@ The controller refuses topics likewise. A topic's cost wasn't measured: its limi
 
 Refusing partitions at their creation would give an earlier error. But an unwritten one takes four bytes, and clusters with millions of those work.
 
-**What is left.** A leader counts its own partitions, so a follower that holds far more isn't protected. A queue's start opens a partition too, and is bounded only by the queues' own budget. A node that is already past its heap needs a larger one to start.
+**Later.** [Followers and queues' starts](state-outgrew-a-followers-heap.md) were left out at first, and so was [a node that was full already](a-full-node-died-at-each-start.md).
 
 **Test.** `HeapLimitsTest`.

@@ -1,0 +1,24 @@
+# What grows while tenants come and go
+<!-- index: Reviews and checks | two leaks, several caches that fill slowly, and the bills of deleted tenants -->
+
+An independent test of load saw the live heap rise by 1 MiB a minute for half an hour. This run traced that.
+
+Three nodes with 512 MiB took 200 messages a second for 45 minutes. Each second a tenant was created, made two topics, a transaction, a consumer group and a queue with dead letters, and was deleted.
+One node's live heap went from 29 MiB to 48, where it stood for the last ten minutes. Its folder went from 31 MiB to 39, its open files from 182 to 194, and its threads stayed at about 63.
+Two heap dumps, 22 minutes and 1,300 tenants apart, were compared by the field that holds each object.
+
+| held by | grew by | verdict |
+|---|---|---|
+| The controller's recent commits | 2.2 MB | Ends at 4 MiB, which it reached |
+| The index's cache | 1.9 MB | Ends at a 64th of the heap |
+| The group library's list of its tables | 1.1 MB | **A leak.** It kept a reference for each table that a group ever had, up to 10,000 in each shard, or 100 MB on this node. Each check for expiry now clears them |
+| Groups' shards, as they were first used | 0.5 MB | Their number is fixed |
+| Producers' rows, also of deleted topics | 0.5 MB | They expire after a day, and the heap bounds them. They are also what grew in the checkpoints |
+| Names of deleted topics; subjects of recent commands | 0.5 MB | End at 10,000 and 250,000 |
+| Deleted tenants' rows in the ledgers and the catalog | 1.0 MB | **Grows for good** |
+| Deleted tenants' accounts | 0.05 MB | **A leak.** Pruning spared every name with a row, and a deleted tenant keeps one |
+
+**Why those rows stay.** A deleted tenant's totals are its bill, which the manual says stays, and its catalog row keeps a later tenant of that name from its groups. They take about 750 bytes on each of three nodes, and less in a larger
+cluster, so 30,000 deleted tenants take 22 MB. Dropping them would delete what nobody asked to. The archive of hours can't stand in: it expires, and totals must add up from what the nodes alone report. Nothing was built.
+
+**Tests.** `QuotaTest.theAccountsOfTenantsThatAreGone…`, and `UsageLedgerTest.aPayerWhoseHours…`, which is expected to fail. The library's list has no test of its own.
