@@ -13,6 +13,6 @@ An independent test of the core lost 4 of 5 jobs that way, and none counted as e
 | The leader starts the missing queue itself | That races with the group's deletion, and a later namesake would adopt the queue |
 
 **Cost.** One question for each pass over an added partition, which isn't cleaned while the first has no leader. After the week, what goes isn't counted, since there is no queue to count it.
-It needs cluster version 2.
+While it waits it asks ever more seldom, down to once in ten minutes. It needs cluster version 2.
 
 **Test.** `CompactedQueueTest.partitionThatIsAdded…`.

@@ -18,7 +18,7 @@ it holds locks there. Fetches end empty until it holds none. The fetch that then
 | Isolate only after silence | **Chosen.** A job that always fails in the same way has exactly its limit |
 
 **What it missed at first.** An independent test of the change still lost 54 of 240 jobs under a limit of 2, if they were written in transactions. A fetch that had long waited was lent a marker, claimed again, and passed for a new one.
-Only a request's first claim now counts.
+Only a request's first claim now counts. One job in 600 died without transactions too, probably since a fetch was still on its way while the worker did another node's job. So a worker isn't idle until 300 ms after its last verdict.
 
 **What no node can tell.** After an empty poll, Java's client goes on fetching in the background. A worker that then closes, or sleeps through the lock, sends exactly what one does that took the job and failed on it.
 That takes an idle worker that stops within the instant of a last delivery. With a limit of 1 the group has asked for no second delivery, so silence still kills. Until an upgrade is finalised, a worker is isolated on one node only.

@@ -10,4 +10,4 @@ a coordinator does the same for a group with neither members nor queues, which i
 
 Finishing the deletion at the join wouldn't help: the retry would find the new group, and be refused all the same.
 
-**Test.** `ShareRequestsTest.deletionThatMayHaveDropped…`.
+**Tests.** `ShareRequestsTest.deletionThatMayHaveDropped…` and `QueueChangesTest`.

@@ -121,7 +121,7 @@ public final class Cleaner implements NodeService {
                 totals.readBytes() + pass.scannedBytes() + pass.rereadBytes(),
                 totals.writtenBytes() + pass.writtenBytes());
         long tookMillis = TimeUnit.NANOSECONDS.toMillis(node.elapsedNanos() - startNanos);
-        turn.journal().onPassEnded(turn.pieceId(), hasCleaned, pass.hadTooManyKeys(), failure, tookMillis);
+        turn.journal().onPassEnded(turn.pieceId(), hasCleaned, pass, failure, tookMillis);
         pace(turn.tenant(), pass, startNanos);
         startNext();
     }

@@ -40,6 +40,8 @@ import quire.spi.NodeContext;
  * time. Its steps run on the engine thread, but for those that look inside batches.
  */
 final class CleaningPass {
+    private static final long MAX_REST_MILLIS = 600_000;
+
     private static final int SCANNED_STEPS_PER_READ = 4;
 
     /** Even a full disk has room for a small copy, which may free much more. */
@@ -68,6 +70,7 @@ final class CleaningPass {
     private final long stableOffset;
     private final LatestOffsets latest;
     private final QueuedJobs jobs;
+    private boolean lacksAQueue;
 
     /** By piece, the limit before which the last pass found nothing new but aborted messages. */
     private final Map<Long, Long> deadEnds;
@@ -106,6 +109,11 @@ final class CleaningPass {
     /** Whether it ended early, and left the rest to another pass. */
     boolean hadTooManyKeys() {
         return latest.hasOverflowed();
+    }
+
+    /** It may take a week for a queue to come, and each look costs another journal a round. So the rests grow with the wait. */
+    long restForQueuesMillis() {
+        return lacksAQueue ? Math.clamp((before.nowMillis() - before.oldestDirtyMillis()) / 2, 0, MAX_REST_MILLIS) : 0;
     }
 
     private long queuesLimit() {
@@ -154,8 +162,10 @@ final class CleaningPass {
     }
 
     private CompletableFuture<Boolean> cleanIfQueuesAreKnown(PieceSnapshot.Cleanable cleanable) {
-        return jobs.areAllKnown(node, topic)
-                .thenCompose(areKnown -> areKnown ? clean(cleanable) : WatchedFuture.completedFuture(false));
+        return jobs.checkRoster(node, topic).thenCompose(roster -> {
+            lacksAQueue = roster == QueuedJobs.Roster.LACKS_A_QUEUE;
+            return roster == QueuedJobs.Roster.COMPLETE ? clean(cleanable) : WatchedFuture.completedFuture(false);
+        });
     }
 
     private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {

@@ -216,7 +216,7 @@ final class JournalCleaner implements JournalPart {
     }
 
     void onPassEnded(
-            long pieceId, boolean hasCleaned, boolean hadTooManyKeys, @Nullable Throwable failure, long tookMillis) {
+            long pieceId, boolean hasCleaned, CleaningPass pass, @Nullable Throwable failure, long tookMillis) {
         long rest = 0;
         if (catalog.topicOfPartition(pieceId) instanceof Topic topic) {
             if (failure instanceof CleaningPass.Abandoned) {
@@ -226,14 +226,14 @@ final class JournalCleaner implements JournalPart {
                 LOG.warn("{}-{} can't be cleaned, and keeps all its messages", topic, topic.indexOf(pieceId), failure);
                 rest = REST_AFTER_ERROR_MILLIS;
             } else if (!hasCleaned) {
-                rest = new CleaningRules(topic.cleanup()).recheckMillis();
+                rest = Math.max(pass.restForQueuesMillis(), new CleaningRules(topic.cleanup()).recheckMillis());
             }
         }
         if (log != null) {
             appendedEnd = journal.replica().end();
         }
         // The rest lets new messages gather, but a backlog of keys is there already.
-        long leastRest = hasCleaned && hadTooManyKeys ? 0 : REST_MILLIS;
+        long leastRest = hasCleaned && pass.hadTooManyKeys() ? 0 : REST_MILLIS;
         schedule.restUntil(pieceId, journal.nowMillis() + Math.max(leastRest, rest));
     }
 }

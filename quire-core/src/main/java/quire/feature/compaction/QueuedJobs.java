@@ -28,6 +28,12 @@ import quire.spi.NodeContext;
 final class QueuedJobs {
     private static final int MAX_ABORTED_RUNS = 4096;
 
+    enum Roster {
+        COMPLETE,
+        LACKS_A_QUEUE,
+        UNKNOWN
+    }
+
     private static final class Queue {
         final QueueRow row;
         final UnfinishedOffsets unfinished;
@@ -99,14 +105,16 @@ final class QueuedJobs {
     }
 
     /** Whether every group that will read the partition from its beginning has its queue here. Completes on the engine. */
-    CompletableFuture<Boolean> areAllKnown(NodeContext node, Topic topic) {
+    CompletableFuture<Roster> checkRoster(NodeContext node, Topic topic) {
         if (topic.indexOf(PieceIds.partitionOf(pieceId)) < topic.firstPartitionCount()
                 || !node.cluster().versions().allows(2)) {
-            return WatchedFuture.completedFuture(true);
+            return WatchedFuture.completedFuture(Roster.COMPLETE);
         }
         Set<String> here = all().map(queue -> queue.row.group()).collect(Collectors.toSet());
         return QueueAttendance.groupsOfFirstPartition(node, topic)
-                .thenApply(groups -> groups.filter(here::containsAll).isPresent());
+                .thenApply(answer -> answer.map(
+                                groups -> here.containsAll(groups) ? Roster.COMPLETE : Roster.LACKS_A_QUEUE)
+                        .orElse(Roster.UNKNOWN));
     }
 
     boolean spares(long offset) {

@@ -58,7 +58,8 @@ final class DeadLetters {
             return;
         }
         if (queue.led.nowMillis() < restsUntilMillis) {
-            if (!problem.isEmpty() && node.isFinalised()) {
+            if (restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)
+                    && node.isFinalised()) {
                 messages.bundleIfMany(queue.isShortOfRoom());
             }
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());

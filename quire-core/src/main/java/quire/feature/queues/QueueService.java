@@ -174,6 +174,7 @@ public final class QueueService implements QueueDesk {
         CompletableFuture<QueueResult> result = new WatchedFuture<>();
         context.engine().execute(() -> {
             if (worker.queues.get(partitionId) instanceof ActiveQueue queue) {
+                node.isolation.noteVerdictOf(worker);
                 queue.verdicts.take(worker, acknowledgements, result);
             } else {
                 result.complete(refusalOfStranger(worker, partitionId, acknowledgements));

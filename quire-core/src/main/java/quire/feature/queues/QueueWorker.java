@@ -21,6 +21,9 @@ public final class QueueWorker {
     /** Each fetch begins with the next partition, so that a busy one starves no other. */
     long turns;
 
+    /** Belongs to {@link WorkerIsolation}. */
+    long busyUntilTick;
+
     boolean hasLeft;
 
     public QueueWorker(String group, String memberId) {

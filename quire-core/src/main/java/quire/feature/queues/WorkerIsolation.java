@@ -34,6 +34,9 @@ final class WorkerIsolation {
     /** A worker that has asked in vain for so long gets the message anyway. Its silence then proves nothing. */
     private static final int MAX_WAIT_TICKS = 30 * Ticks.PER_SECOND;
 
+    /** A fetch that reaches another node just after a verdict here may have been sent before that job was even taken. */
+    private static final int SETTLING_TICKS = 3;
+
     private static final class Attempt {
         final QueueWorker worker;
         final ActiveQueue queue;
@@ -77,6 +80,10 @@ final class WorkerIsolation {
         if (attempts.get(worker) instanceof Attempt attempt) {
             end(attempt);
         }
+    }
+
+    void noteVerdictOf(QueueWorker worker) {
+        worker.busyUntilTick = tick + SETTLING_TICKS;
     }
 
     boolean holdsBack(QueueWorker worker) {
@@ -181,7 +188,7 @@ final class WorkerIsolation {
         if (isHeld) {
             holds.computeIfAbsent(hold.worker(), _ -> new HashMap<>(2)).put(from.node(), tick + HOLD_TICKS);
         }
-        boolean isIdle = isHeld && (worker == null || !worker.holdsLocks());
+        boolean isIdle = isHeld && (worker == null || (!worker.holdsLocks() && tick >= worker.busyUntilTick));
         context.network().send(from.node(), new QueueMessage.WorkerHeld(hold.id(), isIdle));
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueMessage;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStatus;
@@ -107,7 +109,12 @@ class CompactedQueueTest {
             cluster.runFor(ofSeconds(10));
             assertThat(added.readRecords()).hasSize(2);
 
-            cluster.runFor(ofMinutes(11));
+            var questions = new AtomicInteger();
+            cluster.network()
+                    .hold(sent ->
+                            sent.message() instanceof QueueMessage.ListGroups && questions.incrementAndGet() > 20);
+            cluster.runFor(ofMinutes(16));
+            assertThat(questions).hasValueBetween(1, 20);
             assertThat(added.readRecords()).hasSize(1);
         }
 

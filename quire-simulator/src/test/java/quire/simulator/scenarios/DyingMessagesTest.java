@@ -46,7 +46,7 @@ class DyingMessagesTest extends QueueStory {
     @Test
     void letterPassesTheQuotaOnceRetentionWaitsForIt() {
         SimulatedPartition letters = createLetters();
-        limitTo(1500);
+        limitTo(1000);
         rejectTheSecond();
         cluster.runFor(ofSeconds(5));
         assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).problem()).contains("quota");

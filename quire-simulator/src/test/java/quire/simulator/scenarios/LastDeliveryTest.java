@@ -44,6 +44,10 @@ class LastDeliveryTest extends QueueStory {
         assertThat(take(worker, 9)).isEmpty();
         acceptElsewhere(0);
         assertThat(takeElsewhere()).isEmpty();
+        assertThat(take(worker, 9))
+                .as("a fetch that may be older than that job")
+                .isEmpty();
+        cluster.runFor(ofSeconds(1));
 
         assertThat(take(worker, 9)).containsExactly("0#2");
     }
