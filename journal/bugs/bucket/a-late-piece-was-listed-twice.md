@@ -11,3 +11,10 @@
 **Fix.** It refuses overlaps too. That backup then waits until the partition has been copied, as it does when the map has lost some of the offsets.
 
 **Test.** `PartialManifestTest`.
+
+## And it lost a table's oldest keys
+
+With that fixed, the same schedule's restore lacked offsets 1 to 80, with no warning. The table's first cleaning had taken them from an earlier piece in the same journal. The late backup left out the copy,
+and carried over only those pieces that had gone altogether, so it had that piece as the cleaning had left it.
+
+A late piece whose start has risen is now carried over too. `BackupCopiesTest.aLateTableKeepsTheKeys…` restored 958 of 1,000 keys without that.

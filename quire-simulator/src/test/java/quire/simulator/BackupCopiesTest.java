@@ -155,6 +155,27 @@ class BackupCopiesTest {
     }
 
     @Test
+    void aLateTableKeepsTheKeysThatItsFirstCleaningHasTakenFromAnEarlierPiece() {
+        SimulatedPartition table = cluster.createPartition("bank.table");
+        int home = table.journal();
+        fill(table, 1000);
+        table.moveTo(orders.journal());
+        table.moveTo(home);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                table.topic().number(), Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"), List.of()));
+
+        for (int step = 0; step < 6; step++) {
+            cluster.runFor(ofMillis(PERIOD_MILLIS / 2));
+            // It warns that the topic's settings have changed.
+            Remains remains = Remains.of(cluster);
+            var restored = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+            assertThat(read(restored, table).size()).isEqualTo(1000);
+        }
+    }
+
+    @Test
     void aCopyThatTheBucketLosesIsMadeAgainEvenInAnIdleCluster() {
         SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
         fill(table, 6);

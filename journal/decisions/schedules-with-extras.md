@@ -1,0 +1,30 @@
+# Schedules with extras
+<!-- index: Testing and measuring | seeds from 10,000,001 on have large messages, all features at once, version 1, and checks after a loss -->
+
+**The problem.** Random messages were at most 3 KB. Each feature was drawn by itself, so moves, a bucket, compaction, queues and transactions met in one schedule of 460. None ran at cluster version 1.
+And an accepted loss ended nearly all checks of its partitions, and stopped their idempotent producers.
+
+**Decisions.**
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| How to keep the old schedules | The seed's range decides, so a seed alone still replays a failure | A flag that every replay must repeat |
+| How to check after a loss | By what clients see: acknowledgements, reads and ends | Rebuilding the record of every entry from the surviving state, which would take the product's word for that state |
+| The stores' size with 8 MiB messages | The same tiny ones. Only catching up and the bucket's objects are scaled | Real sizes, in which a schedule would reach no checkpoint |
+
+Such a schedule takes about 3 to 5 s of a busy machine's core, several times a usual one.
+
+**Bugs that they found:** [a replaced copy passed for saved](../bugs/bucket/a-replaced-copy-passed-for-saved.md), and [a table was rewritten every second](../bugs/storage/cleaning-went-round-behind-an-abort.md).
+
+**Failures that were the checker's.** Later commits shift the seeds.
+
+| Seeds | Failure | Cause, and the check now |
+|---|---|---|
+| 10000076, 10000257, 10000261 | "Isn't cleaned", at version 1. Seeds 95 and 194 had failed in those words | There a pass ends before the first unfinished job, and takes earlier pieces whole. Everything before that must be cleaned |
+| 10000055 | An upload never ended | An object of 8 MiB was read back in GETs of a few KiB, the size that the tiny objects give |
+| 10000238 | A tombstone stayed | The simulator's cleaned records are larger than its written ones, so the largest didn't fit. Kafka's do |
+| 10000351, 10000802 | A read skipped an offset; a gap without a loss | A large message may begin a copy of its own. A read may skip only offsets that were cleaned away, up to a copy's start |
+| 10000667 | Traffic at rest | A partition that goes home is followed by a backup, and by the deletion of the one before |
+| 10000021, 10000108 | Traffic at rest | Retention waits for a dead letter that can't be written, and asks every second. The simulated tenant now gives up on such letters |
+| 10000019, 10000045, 10000048 | Traffic at rest | An added partition's cleaner asks after the first partition's queues, until they count as abandoned. Traffic must end 30 s after its last question |
+| 10000093 | A take-over was refused | After version 1 it needs `--stopped` |
