@@ -23,7 +23,7 @@ Such a schedule takes about 3 to 5 s of a busy machine's core, several times a u
 | 10000076, 10000257, 10000261 | "Isn't cleaned", at version 1. Seeds 95 and 194 had failed in those words | There a pass ends before the first unfinished job, and takes earlier pieces whole. Everything before that must be cleaned |
 | 10000055 | An upload never ended | An object of 8 MiB was read back in GETs of a few KiB, the size that the tiny objects give |
 | 10000238 | A tombstone stayed | The simulator's cleaned records are larger than its written ones, so the largest didn't fit. Kafka's do |
-| 10000351, 10000802 | A read skipped an offset; a gap without a loss | A large message may begin a copy of its own. A read may skip only offsets that were cleaned away, up to a copy's start |
+| 10000351, 10000802 | A read skipped an offset; a gap without a loss | A large message then began a copy of its own, after offsets that were cleaned away. It no longer does, so the check is as it was |
 | 10000667 | Traffic at rest | A partition that goes home is followed by a backup, and by the deletion of the one before |
 | 10000021, 10000108 | Traffic at rest | Retention waits for a dead letter that can't be written, and asks every second. The simulated tenant now gives up on such letters |
 | 10000019, 10000045, 10000048 | Traffic at rest | An added partition's cleaner asks after the first partition's queues, until they count as abandoned. Traffic must end 30 s after its last question |

@@ -29,7 +29,6 @@ final class CleaningHistory {
     private final PartitionHistory history;
     private final Map<CopyId, List<BatchBytes>> unswapped = new HashMap<>();
     private final Set<ByteBuffer> everSwappedIn = new HashSet<>();
-    private final Set<Long> copyStarts = new HashSet<>();
 
     /** When each offset's first copy was finished, by where that ended. */
     private final NavigableMap<Long, Long> firstCleanedAt = new TreeMap<>();
@@ -37,7 +36,6 @@ final class CleaningHistory {
     /** The topic's, since a batch of a copy last committed. */
     private final Set<CleanupPolicy> recentPolicies = new HashSet<>();
 
-    private boolean hasMadeSeveralCopies;
     private long lastBatchAt;
     private List<BatchBytes> batches = List.of();
     private NavigableMap<Long, KeyedRecord> survivors = new TreeMap<>();
@@ -75,15 +73,6 @@ final class CleaningHistory {
                 .filter(end -> end > offset)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    boolean hasMadeSeveralCopies() {
-        return hasMadeSeveralCopies;
-    }
-
-    /** A large message may begin a copy of its own. The offsets before it that were cleaned away are then in no batch. */
-    boolean liesBetweenCopies(long from, long to) {
-        return copyStarts.contains(to) && survivors.subMap(from, to).isEmpty();
     }
 
     boolean wasSwappedIn(byte[] batch) {
@@ -127,8 +116,6 @@ final class CleaningHistory {
                 .map(copy -> new CopyId(swap.journal(), PieceIds.of(partition.id(), copy.number())))
                 .flatMap(id -> Objects.requireNonNull(unswapped.remove(id)).stream())
                 .toList();
-        hasMadeSeveralCopies |= swap.copies().size() > 1;
-        swap.copies().forEach(copy -> copyStarts.add(copy.startOffset()));
         NavigableMap<Long, KeyedRecord> kept = new TreeMap<>();
         for (BatchBytes batch : batches) {
             everSwappedIn.add(ByteBuffer.wrap(batch.array()));

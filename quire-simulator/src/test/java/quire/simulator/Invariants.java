@@ -473,7 +473,7 @@ final class Invariants {
                         .forEach(route -> change.accept(route.pieceId(), pieces -> pieces.onContinue(journal, route)));
             case Payload.RecordHoles(var holes) ->
                 holes.forEach(hole -> change.accept(hole.pieceId(), PieceHistory::onGap));
-            case Payload.TrimGaps(long id, long _) -> change.accept(id, PieceHistory::onGapTrim);
+            case Payload.TrimGaps(long id, long _) -> change.accept(id, PieceHistory::onGap);
             case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
             case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
             case FeaturePayload payload -> cluster.coordinators.onCommit(payload);

@@ -399,7 +399,7 @@ final class PartitionHistory {
             long end = batch.baseOffset() + batch.recordCount();
             if ((SimulatedFormat.isCleaned(bytes) || batch.isMarker())
                     && cleaning.wasSwappedIn(bytes)
-                    && (batch.baseOffset() <= next || cleaning.liesBetweenCopies(next, batch.baseOffset()))
+                    && batch.baseOffset() <= next
                     && next < end) {
                 world.reach(Situation.CLEANED_BATCH_READ);
                 next = end;

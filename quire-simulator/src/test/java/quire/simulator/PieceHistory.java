@@ -126,13 +126,6 @@ final class PieceHistory {
         throw world.violation("%s has a gap, though none of its journals has lost anything", partition);
     }
 
-    /** Only a cleaning that has made several copies leaves a gap without a loss. */
-    void onGapTrim() {
-        if (!history.cleaning.hasMadeSeveralCopies()) {
-            onGap();
-        }
-    }
-
     void onSeal(int journal, long pieceId) {
         if (isOpen(journal, pieceId)) {
             if (newest == spans.getLast() && !partition.isDeleted()) {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
@@ -221,21 +220,6 @@ public final class TestCluster
         return awaitRunning(
                 "the controllers' leader",
                 () -> admin().describeMetadataQuorum().quorumInfo().get().leaderId());
-    }
-
-    /** The ids of the present controllers, in order. */
-    public List<Integer> voters() {
-        return admin()
-                .describeMetadataQuorum()
-                .quorumInfo()
-                .toCompletionStage()
-                .toCompletableFuture()
-                .join()
-                .voters()
-                .stream()
-                .map(QuorumInfo.ReplicaState::replicaId)
-                .sorted()
-                .toList();
     }
 
     /** Runs {@code quire ARGUMENTS --bootstrap THIS_CLUSTER}. See also {@link Distribution#run}. */

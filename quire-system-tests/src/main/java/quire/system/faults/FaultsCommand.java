@@ -221,7 +221,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 recorder.finish();
             }
             if (replacesControllers) {
-                System.out.println("The controllers are now " + cluster.voters());
+                cluster.nodes().stream().flatMap(node -> node.log().lines()).filter(line -> line.contains("The controllers are now")).sorted().forEach(System.out::println);
             }
         } catch (RuntimeException | AssertionError e) {
             e.printStackTrace(System.out);

@@ -128,7 +128,8 @@ class FaultTest {
 
         String report = assertCampaignPasses(kinds, List.of((features + " " + size + " --seed 5").split(" ")));
 
-        assertThat(report).containsPattern("The controllers are now \\[.*4]");
+        // It may have given the place back, since it shares its rack with the first.
+        assertThat(report).containsPattern("The controllers are now nodes \\[.*4]");
     }
 
     /** Fails, and isn't skipped, if HAProxy or a client is missing. */
