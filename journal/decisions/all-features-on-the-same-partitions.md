@@ -33,5 +33,8 @@ Stalls are timed on the usual partitions, which share the journals, and not on t
 The limits are 10 s and 60 s. In the second run all journals had leaders after 16 s, and Java's writers were served after 30 s. But the cold nodes' threads waited for a CPU 78% of the time,
 so librdkafka's requests kept outlasting its timeout of 3 s, and two controllers handed over for want of answers to their pings. The load was cut before the test was added, and the test has ten cores to itself.
 
+**A mistake.** At first the test asked that node 4 be a controller at the end, and failed in a full run that kept every promise. Node 4 shares a rack with node 1, so it gives the place back to node 2 or 3.
+The test now looks in the nodes' logs for a set of controllers with node 4.
+
 **What it found.** [A replica that was behind reported messages as lost](../bugs/bucket/a-laggard-reported-a-loss.md).
 Debian's `confluent_kafka` aborts Python after some thousands of calls of `Message.headers()`, so its reader tells messages apart by their values.

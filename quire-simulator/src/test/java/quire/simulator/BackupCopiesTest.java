@@ -164,13 +164,16 @@ class BackupCopiesTest {
         cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
         cluster.delayBucket(ofMillis(70), ofMillis(80));
         cluster.administer(new AdminCommand.ConfigureTopic(
-                table.topic().number(), Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"), List.of()));
+                table.topic().number(),
+                Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "500"),
+                List.of()));
 
         for (int step = 0; step < 6; step++) {
             cluster.runFor(ofMillis(PERIOD_MILLIS / 2));
             // It warns that the topic's settings have changed.
             Remains remains = Remains.of(cluster);
-            var restored = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+            var restored =
+                    remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
             assertThat(read(restored, table).size()).isEqualTo(1000);
         }
     }

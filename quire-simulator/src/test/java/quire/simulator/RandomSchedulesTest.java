@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RandomSchedulesTest {
+    private static final int WITH_EXTRAS = 60;
+
     @Test
     @Tag("cores:8")
     void threeThousandSchedulesKeepEveryPromise() {
@@ -18,6 +20,18 @@ class RandomSchedulesTest {
 
         assertThat(result.failures().values()).isEmpty();
         assertThat(result.reached()).containsOnlyKeys(Situation.usual());
+    }
+
+    @Test
+    @Tag("cores:8")
+    void schedulesWithExtrasKeepEveryPromise() {
+        int threads = Runtime.getRuntime().availableProcessors();
+
+        Campaign.Result result = Campaign.run(Extras.FIRST_SEED, Extras.FIRST_SEED + WITH_EXTRAS - 1, threads, false);
+
+        assertThat(result.failures().values()).isEmpty();
+        assertThat(result.reached().keySet()).containsAll(Situation.ofExtras());
+        assertThat(result.reached().get(Situation.ALL_FEATURES_AT_ONCE)).isGreaterThan(WITH_EXTRAS / 10);
     }
 
     @Test

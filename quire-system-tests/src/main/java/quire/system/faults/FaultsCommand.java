@@ -221,7 +221,11 @@ public final class FaultsCommand implements Callable<Integer> {
                 recorder.finish();
             }
             if (replacesControllers) {
-                cluster.nodes().stream().flatMap(node -> node.log().lines()).filter(line -> line.contains("The controllers are now")).sorted().forEach(System.out::println);
+                cluster.nodes().stream()
+                        .flatMap(node -> node.log().lines())
+                        .filter(line -> line.contains("The controllers are now"))
+                        .sorted()
+                        .forEach(System.out::println);
             }
         } catch (RuntimeException | AssertionError e) {
             e.printStackTrace(System.out);
