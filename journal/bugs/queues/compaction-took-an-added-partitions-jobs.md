@@ -15,4 +15,6 @@ An independent test of the core lost 4 of 5 jobs that way, and none counted as e
 **Cost.** One question for each pass over an added partition, which isn't cleaned while the first has no leader. After the week, what goes isn't counted, since there is no queue to count it.
 While it waits it asks ever more seldom, down to once in ten minutes. It needs cluster version 2.
 
+**What stays.** A group that has had no worker, and whose reset left out the first partition, isn't seen. Asking every partition would cost each pass as many questions. `CompactedQueueTest.addedPartitionIsSparedFor…` is expected to fail.
+
 **Test.** `CompactedQueueTest.partitionThatIsAdded…`.

@@ -1,11 +1,16 @@
 # A partition that was added after a reset lost its jobs
-<!-- index: Consumer groups and queues | A reset now starts the partitions that were added before it -->
+<!-- index: Consumer groups and queues | An added partition is read from its beginning, with or without earlier workers -->
 
 An independent test of the core reset a new group, added partitions, wrote jobs, and only then started a worker. The added partitions started at their ends. 0.2.0 didn't do that.
 
 **Cause.** [An earlier fix](reset-replayed-other-partitions.md) took no partition for an added one unless the group had had workers. Nothing recorded how many the topic had at the reset.
 
-**Fix.** A topic's first reset also starts, by the group's setting, any added partitions that it doesn't name (`QueueStarts`). So an added partition that is missing later is younger than the group, and is read from its beginning.
-Starting all unnamed partitions then would be simpler, but would ignore a `share.auto.offset.reset` that is set between the reset and the first worker.
+**Fix.** Once a group has started anywhere in a topic, every added partition is read from its beginning (`QueueStarts`).
+
+**What failed.** The first fix had a reset also start, by the group's setting, the added partitions that it left out, so that any missing later were surely younger than the group. An independent test of that
+set `earliest` only after the reset, and lost their jobs. So it was undone.
+
+**What stays.** If a new group's reset leaves out partitions that were added before it, they too are read from their beginnings, which is the lesser harm. Telling them apart needs the count at the reset, for which the
+library's record has no field. `ShareRequestsTest.partitionThatWasAddedBefore…` is expected to fail.
 
 **Test.** `ShareRequestsTest.partitionThatIsAddedBetween…`.

@@ -11,6 +11,8 @@ Tenants that hold little go on for a while after the others are refused, so one 
 
 An even part for each journal would need no messages. But it refuses a tenant whose journal is busy while the heap is nearly empty.
 
+An independent test of the fix grew a topic on full heaps, and the refusal of one queue ended all its group's workers. An added partition's refusal is now only tried again.
+
 **Cost.** A node with the default heap holds about 350,000 transactional ids. The report needs cluster version 2.
 
 **Tests.** `HeapLimitsTest`, `IdLimitsTest.fullHeaps…` and `OpenBytesTest.fullHeaps…`.

@@ -21,8 +21,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -212,9 +211,33 @@ class ShareRequestsTest {
                 .endsWith(new QueueOrder(wide.partitionId(1), QueueOrder.Verb.START, QueueOrder.LATEST));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void addedPartitionIsReadFromItsBeginningOnlyIfTheGroupIsOlder(boolean hadWorkers) {
+    @Test
+    void addedPartitionThatHasNoRoomForItsQueueEndsNoWorker() {
+        SecureServer.commit(client, "acme.first", jobs);
+        ask(ShareRequests.join(GROUP, "acme.jobs"));
+        queues.resultOfOrders = QueueResult.TOO_MANY;
+        node.broker.change(new Change.PutTopic(jobs.withJournals(new int[2]).numberedFrom(1, 1000)));
+
+        TestServer.await("its start has been tried", () -> {
+            assertThat(ask(ShareRequests.join(GROUP, "acme.jobs"))).isEmpty();
+            return queues.orders.size() > 1;
+        });
+    }
+
+    @Test
+    void partitionThatIsAddedAfterTheFirstWorkerIsReadFromItsBeginning() {
+        checkStartOfAddedPartition(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing records how many partitions the topic had at the reset",
+            withExceptions = AssertionError.class)
+    void partitionThatWasAddedBeforeAResetLeftItOutStartsWhereTheSettingSays() {
+        checkStartOfAddedPartition(false);
+    }
+
+    private void checkStartOfAddedPartition(boolean hadWorkers) {
         SecureServer.commit(client, "acme.first", jobs);
         if (hadWorkers) {
             ask(ShareRequests.join(GROUP, "acme.jobs"));

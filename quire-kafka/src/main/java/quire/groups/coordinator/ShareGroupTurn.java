@@ -134,7 +134,10 @@ public final class ShareGroupTurn {
                                 : completedFuture(Map.<Long, QueueStatus>of()),
                         library.scheduler().laneOf(Topic.tenantOf(groupId)))
                 .thenCompose(statuses -> recordStarts(topics, statuses).thenRun(() -> {
-                    if (statuses.values().stream().anyMatch(status -> status.result() == QueueResult.TOO_MANY)) {
+                    // The error ends a worker, which one added partition must not do to the others.
+                    if (topics.stream()
+                            .anyMatch(topic -> !starts.hasStarted(topic.topicId())
+                                    && errorOf(topic, statuses) == Errors.POLICY_VIOLATION)) {
                         throw Errors.GROUP_MAX_SIZE_REACHED.exception(TOO_MANY);
                     }
                 }));
@@ -170,37 +173,29 @@ public final class ShareGroupTurn {
     }
 
     private CompletableFuture<AlterShareGroupOffsetsResponseData> reset(AlterShareGroupOffsetsRequestData request) {
-        Map<Uuid, Set<Integer>> started = new HashMap<>();
-        return write(state -> {
-                    started.putAll(state.initializedShareGroupPartitions(groupId));
-                    return state.alterShareGroupOffsets(groupId, request);
-                })
-                .thenCompose(result -> {
-                    var starts = new QueueStarts(catalog, groupId, started);
-                    List<TopicData<PartitionStateData>> topics =
-                            result.getValue().groupTopicPartitionData().topicsData().stream()
-                                    .map(starts::withAddedPartitions)
-                                    .toList();
-                    return order(topics, starts::resetOf)
-                            .thenCompose(statuses -> recordStarts(topics, statuses)
-                                    .thenApply(_ -> {
-                                        for (var topic : result.getKey().responses()) {
-                                            topic.partitions().stream()
-                                                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
-                                                    .forEach(partition -> {
-                                                        Errors error = errorOf(
-                                                                topic.topicId(), partition.partitionIndex(), statuses);
-                                                        partition
-                                                                .setErrorCode(error.code())
-                                                                .setErrorMessage(
-                                                                        error == Errors.POLICY_VIOLATION
-                                                                                ? TOO_MANY
-                                                                                : null);
-                                                    });
-                                        }
-                                        return result.getKey();
-                                    }));
-                });
+        return write(state -> state.alterShareGroupOffsets(groupId, request)).thenCompose(result -> {
+            List<TopicData<PartitionStateData>> topics =
+                    result.getValue().groupTopicPartitionData().topicsData();
+            return order(
+                            topics,
+                            (topic, partition) -> new QueueOrder(
+                                    topic.partitionId(partition.partition()),
+                                    QueueOrder.Verb.RESET,
+                                    partition.startOffset()))
+                    .thenCompose(statuses -> recordStarts(topics, statuses).thenApply(_ -> {
+                        for (var topic : result.getKey().responses()) {
+                            topic.partitions().stream()
+                                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
+                                    .forEach(partition -> {
+                                        Errors error = errorOf(topic.topicId(), partition.partitionIndex(), statuses);
+                                        partition
+                                                .setErrorCode(error.code())
+                                                .setErrorMessage(error == Errors.POLICY_VIOLATION ? TOO_MANY : null);
+                                    });
+                        }
+                        return result.getKey();
+                    }));
+        });
     }
 
     public CompletableFuture<DeleteShareGroupOffsetsResponseData> deleteOffsets(

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
@@ -116,6 +117,26 @@ class CompactedQueueTest {
             cluster.runFor(ofMinutes(16));
             assertThat(questions).hasValueBetween(1, 20);
             assertThat(added.readRecords()).hasSize(1);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "Only the first partition is asked for its groups",
+                withExceptions = AssertionError.class)
+        void addedPartitionIsSparedForAGroupThatHasNoQueueInTheFirst() {
+            compactPromptly();
+            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), 3));
+            List<SimulatedPartition> all = cluster.partitions().stream()
+                    .filter(each -> each.topic().number() == orders.topic().number())
+                    .toList();
+            cluster.runFor(ofSeconds(1));
+            cluster.await(desk().order(
+                            "acme.workers", 1, List.of(new QueueOrder(all.get(1).id(), QueueOrder.Verb.START, 0))));
+            Stream.of("a=1", "a=2").forEach(text -> all.get(2).produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(all.get(2).readRecords()).hasSize(2);
         }
 
         private void configureGroup(String name, String value) {
