@@ -19,7 +19,10 @@
 | **Report it, and let the election judge** | Chosen |
 
 **Fix.** `FolderOrigin` records both facts, and the runs that the folder has seen since they last changed. A replica's report says whether it was last in sync in some other run. The election needs one member that is on its original disk,
-or on a copy from after that very run's clean stop. If every member has answered and none is, the journal waits for an operator. The report's field needs cluster version 2.
+or on a copy from after that very run's clean stop. Otherwise the journal waits for an original, or for an operator. The report's field needs cluster version 2.
+
+An independent test of this fix found two needless waits. A trial start replaced the mark of the clean stop that the journals knew, so a run that joins none now leaves it. And the election at first struck the disks from
+the journal's row, so that putting the originals back didn't help.
 
 **Cost.** A cluster whose folders are all copied after a crash needs `quire journal accept-loss --all`, though it has lost nothing. Its offsets then jump.
 

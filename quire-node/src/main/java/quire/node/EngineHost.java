@@ -231,10 +231,22 @@ final class EngineHost implements Host {
         return WatchedFuture.supplyAsync(() -> question.apply(engine), engineThread);
     }
 
+    /** A run that has joined no journal, such as a trial start, must leave the mark of that one's clean stop. */
+    private boolean isStillKnownByAnEarlierRun() {
+        Topology topology = engine.cluster().topology();
+        Set<Long> runs = topology.journals().stream()
+                .flatMap(row -> Stream.ofNullable(row.memberOn(self.node())))
+                .map(Member::incarnation)
+                .collect(Collectors.toSet());
+        return store.finishedRun() != 0
+                && !runs.contains(self.incarnation())
+                && (runs.contains(store.finishedRun()) || !topology.isRegistered(self));
+    }
+
     void close() {
         boolean hasStopped = loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
         links.close();
-        if (hasStopped) {
+        if (hasStopped && !isStillKnownByAnEarlierRun()) {
             store.finishRun(engine.self().incarnation());
         }
         store.close();

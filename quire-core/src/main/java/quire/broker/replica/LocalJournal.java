@@ -51,9 +51,11 @@ public final class LocalJournal {
         return replica;
     }
 
-    /** Whether this node was last in sync on a disk of which this one is a copy. */
+    /** Whether this node was last in sync on a disk of which this one is a copy, made before that run stopped cleanly. */
     public boolean isOnACopy() {
-        return row.memberOn(self.node()) instanceof Member member && wasCopiedSince.test(member.incarnation());
+        return row.memberOn(self.node()) instanceof Member member
+                && wasCopiedSince.test(member.incarnation())
+                && (finishedRun == 0 || member.incarnation() != finishedRun);
     }
 
     /** See {@link quire.storage.Store#finishedRun}. */

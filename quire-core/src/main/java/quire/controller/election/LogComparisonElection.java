@@ -52,7 +52,7 @@ final class LogComparisonElection {
 
         /** Whether its disk is the member's, and no copy that may have been made while that ran. */
         boolean speaksForItsMember(JournalRow row) {
-            return row.hasDiskOf(from) && (!log.isCopy() || isFinalDiskOf(row.memberOn(from.node())));
+            return row.hasDiskOf(from) && !log.isCopy();
         }
 
         boolean isBelow(CommitFloor floor) {
@@ -133,7 +133,8 @@ final class LogComparisonElection {
             return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
         }
         if (fromMembers.stream().noneMatch(answer -> answer.speaksForItsMember(row))) {
-            return allMembers ? Optional.of(distrustCopies(row)) : Optional.empty();
+            // The row stays as it is, so that an original counts if it is put back.
+            return Optional.empty();
         }
         if (!corroborated) {
             LOG.warn(
@@ -249,20 +250,6 @@ final class LogComparisonElection {
                 proof,
                 longest.log().end(),
                 row.id());
-        return withoutDisks(row);
-    }
-
-    private static JournalRow distrustCopies(JournalRow row) {
-        LOG.error(
-                "Journal {} may have lost acknowledged messages: its in-sync replicas are all on copies of their disks, none made"
-                        + " after their last clean stop. It takes no writes until you run `quire journal accept-loss {}`. If the"
-                        + " originals exist, put them back first.",
-                row.id(),
-                row.id());
-        return withoutDisks(row);
-    }
-
-    private static JournalRow withoutDisks(JournalRow row) {
         return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());
     }
 

@@ -29,7 +29,7 @@ public sealed interface JournalRequest {
      * @param finishedRun an incarnation that stopped cleanly on this disk, or 0
      * @param lastWritten the log's end, without the last epochs if nothing was written in them
      * @param isFlushed whether all of it is, which it need not be on a replica that has kept running
-     * @param isCopy whether the disk is a copy of the one on which the in-sync set's member ran
+     * @param isCopy whether the disk is a copy of the one on which the in-sync set's member ran, and not from after its clean stop
      */
     record ReportLog(
             int journal,
