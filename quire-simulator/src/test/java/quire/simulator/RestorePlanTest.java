@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -263,7 +264,18 @@ class RestorePlanTest {
 
     @Test
     void aSmallDeletionJustShortOfTheSizeLimitIsNamedThoughItsLeaderHasRestartedSince() {
-        SimulatedCluster old = start(1);
+        assertASmallDeletionIsNamed(start(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "They don't say how much a topic held beyond its uploads",
+            withExceptions = AssertionError.class)
+    void aSmallDeletionJustShortOfTheSizeLimitIsNamedInBackupsOfTheFirstVersion() {
+        assertASmallDeletionIsNamed(startAtVersion(1));
+    }
+
+    private void assertASmallDeletionIsNamed(SimulatedCluster old) {
         SimulatedPartition orders = old.createTopic("shop.orders", 1, Map.of("retention.bytes", "30000"))
                 .getFirst();
         writeFor(2 * PERIOD_MILLIS, orders);

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.simulator.SimulatedNode;
@@ -68,6 +69,23 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
 
     @Test
     void holesThatMayHaveHeldAnAbortTakeWhatLiesBeforeThemAndSetItAsideOnce() {
+        List<String> written = acceptHolesWithinAnAbortedTransaction();
+
+        assertThat(orders.consumeAll()).hasSizeBetween(30, 60).doesNotContain("cancelled");
+        assertThat(givenUpFiles(a, written.getFirst())).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No placeholder can stand for a marker that may have been there",
+            withExceptions = AssertionError.class)
+    void holesThatMayHaveHeldAnAbortTakeNoIntactMessages() {
+        List<String> written = acceptHolesWithinAnAbortedTransaction();
+
+        assertThat(orders.consumeAll()).contains(written.getFirst());
+    }
+
+    private List<String> acceptHolesWithinAnAbortedTransaction() {
         var till = new TransactionalProducer(cluster, "acme.till", TransactionalProducer.Protocol.OLDER, ofMinutes(15));
         assertThat(cluster.await(till.init())).isTrue();
         assertThat(cluster.await(till.write(orders, "cancelled"))).isTrue();
@@ -85,8 +103,7 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
         cluster.topology().journals().forEach(row -> cluster.administer(new AdminCommand.AcceptLoss(row.id())));
         cluster.healAndSettle();
 
-        assertThat(orders.consumeAll()).hasSizeBetween(30, 60).doesNotContain("cancelled");
-        assertThat(givenUpFiles(a, written.getFirst())).hasSize(1);
+        return written;
     }
 
     @ParameterizedTest
