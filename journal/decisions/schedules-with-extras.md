@@ -16,7 +16,7 @@ Such a schedule takes about 3 to 5 s of a busy machine's core, several times a u
 
 **Bugs that they found:** [a replaced copy passed for saved](../bugs/bucket/a-replaced-copy-passed-for-saved.md), and [a table was rewritten every second](../bugs/storage/cleaning-went-round-behind-an-abort.md).
 
-**Failures that were the checker's.** Later commits shift the seeds.
+**The other failures** were mostly the checker's. Later commits shift the seeds.
 
 | Seeds | Failure | Cause, and the check now |
 |---|---|---|
@@ -25,6 +25,7 @@ Such a schedule takes about 3 to 5 s of a busy machine's core, several times a u
 | 10000238 | A tombstone stayed | The simulator's cleaned records are larger than its written ones, so the largest didn't fit. Kafka's do |
 | 10000351, 10000802 | A read skipped an offset; a gap without a loss | A large message then began a copy of its own, after offsets that were cleaned away. It no longer does, so the check is as it was |
 | 10000667 | Traffic at rest | A partition that goes home is followed by a backup, and by the deletion of the one before |
-| 10000021, 10000108 | Traffic at rest | Retention waits for a dead letter that can't be written, and asks every second. The simulated tenant now gives up on such letters |
-| 10000019, 10000045, 10000048 | Traffic at rest | An added partition's cleaner asks after the first partition's queues, until they count as abandoned. Traffic must end 30 s after its last question |
+| 10000021, 10000108 | Traffic at rest | Retention waited for a dead letter that couldn't be written, and asked every second. That was the product's, and it no longer asks |
+| 10000019, 10000045, 10000048 | Traffic at rest | An added partition's cleaner asks after the first partition's queues, until they count as abandoned. It did so every second, and now backs off. Traffic is excused for 30 s after a question |
+| 10001768 | A replaced value stayed | During the wait, the partition went home to a journal whose loss was accepted, so the checker missed its cleaning |
 | 10000093 | A take-over was refused | After version 1 it needs `--stopped` |

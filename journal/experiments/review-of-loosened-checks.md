@@ -26,3 +26,9 @@ A model that wrote none of these checks went through each that had been loosened
 | The differential test takes a hang-up for a refused listing | For this client the refusal is a hang-up, so nothing on the wire tells them apart. It counts only for ListGroups, and after a restart each node is asked again as a Java client, and must give Kafka's whole list |
 | `TransactionTest.aLateCopyOfAnOlderClientsCommit…` comes on an older connection | TCP keeps a connection's order, so on the same one those bytes are the client's next commit, and must be granted. The case of another coordinator has its own test, which passes |
 | `CompactionTest.aPartitionThatKeepsMoving…` spares 2 s | With defaults, 128 moves in 40 s can succeed only if cleaning takes messages that are seconds old, which [was the bug](../bugs/storage/a-crowded-partition-spares-nothing.md). Its ratio of 1 leaves crowding as the only reason to clean, so it tests what it did |
+
+## Still looser than it could be
+
+Six kinds of fault run only by hand: `MINORITY_SPLIT`, the two of read errors, and three of the bucket alone. The split stalls writes for 8 s of the 10 allowed, so it would fail by chance.
+The other five could join `FaultTest` once they have passed several runs on quiet cores, which weren't to be had. Meanwhile a hanging bucket and one that is down strike there together with a node's fault,
+`BucketTest` has all three, and the simulator has read errors on one node and on all.

@@ -26,3 +26,8 @@ A replay that read the other two replicas found them whole and identical, so not
 
 A replay shows the ledgers' clock at 1,800,010,795,780 ms after 88.739 s, so a full hour fell at 92.959 s. The two entries followed at 92.994 s, which is what `HourKeeper` does for each ledger that isn't empty.
 The check of silence now knows that moment beforehand, and excuses the few seconds after it, as it does after a partition goes home.
+
+## Two seeds from an earlier run
+
+Schedules 28060 and 42675 passed at `4ecd9dfd`, which proved little, since its timing differed. Each has since had its cause fixed, and has a story that doesn't rest on timing:
+[a very slow disk kept its hot journal](../bugs/producers/overload-moves-a-leader.md), and [cleaning rested on a backlog](../bugs/storage/cleaning-rests-on-a-backlog.md).

@@ -10,7 +10,6 @@ import quire.feature.queues.QueueStatus;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.Topic;
 
 /** All that one queue's workers were given and have said. It knows nothing of the queue's state but what a client can ask for. */
 final class QueueHistory {
@@ -39,7 +38,6 @@ final class QueueHistory {
         final List<Attempt> deadLetters = new ArrayList<>(0);
         boolean mayBeAccepted;
         boolean mayBeDead;
-        boolean needsNoLetter;
         long finishedAt = Long.MAX_VALUE;
         long releasedAt = Long.MAX_VALUE;
         long backsOffUntil;
@@ -87,16 +85,6 @@ final class QueueHistory {
 
     boolean isConfigured() {
         return catalog().groups().of(group).values().equals(values);
-    }
-
-    boolean canWriteLetters() {
-        return catalog().topic(settings.deadLetterTopic()) instanceof Topic topic
-                && !topic.cleanup().compacts();
-    }
-
-    /** The group's dead-letter topic is being unset, so those that have died by now may go without a letter. */
-    void giveUpOnLetters() {
-        jobs.values().forEach(job -> job.needsNoLetter |= job.mayBeDead);
     }
 
     private Catalog catalog() {
@@ -215,10 +203,8 @@ final class QueueHistory {
             Job job = job(checkedOffset);
             boolean hasLetter =
                     job.deadLetters.stream().anyMatch(batch -> batch.committed || !batch.partition.keepsPromises());
-            boolean isBuried = job.mayBeDead
-                    && (hasLetter
-                            || job.needsNoLetter
-                            || settings.deadLetterTopic().isEmpty());
+            boolean isBuried =
+                    job.mayBeDead && (hasLetter || settings.deadLetterTopic().isEmpty());
             require(
                     job.mayBeAccepted || isBuried || checkedOffset < partition.history.startOffset(),
                     checkedOffset,

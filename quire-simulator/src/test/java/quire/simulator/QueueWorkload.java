@@ -16,7 +16,6 @@ import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Fate;
-import quire.feature.queues.state.Queues;
 import quire.feature.queues.state.Range;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
@@ -127,37 +126,12 @@ final class QueueWorkload implements Workload {
                 .findFirst();
     }
 
-    /** Retention waits for a letter that can't be written, and keeps asking, until the tenant gives up on it. */
     @Override
     public Optional<String> backlog() {
         if (!queues.isEmpty()) {
             attachHosts();
         }
-        Optional<QueueHistory> stuck =
-                queues.stream().filter(this::mayHoldUpRetention).findFirst();
-        stuck.filter(queue -> !queue.canWriteLetters()).ifPresent(queue -> {
-            queue.giveUpOnLetters();
-            cluster.administer(new AdminCommand.ConfigureGroup(
-                    queue.group, TenantId.NONE, Map.of(), List.of(QueueSettings.DEAD_LETTER_TOPIC)));
-        });
-        return stuck.map(queue -> queue.group + " still has dying messages in " + queue.partition);
-    }
-
-    private boolean mayHoldUpRetention(QueueHistory queue) {
-        SimulatedPartition partition = queue.partition;
-        return partition.exists()
-                && partition.isServed()
-                && (partition.keepsPromises()
-                        ? partition.history.awaitsRetention(60 * World.SECOND)
-                        : !queue.canWriteLetters())
-                && cluster
-                        .bucketWatch()
-                        .stateAt(partition.leader(), partition.journal())
-                        .machine(Queues.TYPE)
-                        .of(partition.route().pieceId())
-                        .stream()
-                        .anyMatch(state ->
-                                state.group().equals(queue.group) && state.firstDyingOffset() < Long.MAX_VALUE);
+        return Optional.empty();
     }
 
     private final class Host implements QueueHost {

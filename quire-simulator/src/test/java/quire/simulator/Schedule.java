@@ -289,7 +289,7 @@ final class Schedule {
                 excuseAMoment.run();
             }
         });
-        // And an added partition's cleaner asks after the first one's queues, until they count as abandoned. Then it
+        // And an added partition's cleaner now and then asks after the first one's queues. Once they are abandoned, it
         // cleans.
         cluster.network().meter((envelope, _) -> {
             if (envelope.message() instanceof QueueMessage.ListGroups) {
@@ -304,13 +304,7 @@ final class Schedule {
             excuseTraffic.run();
             return lastTraffic[0];
         };
-        boolean hasGrownTable = cluster.partitions().stream()
-                .map(SimulatedPartition::topic)
-                .anyMatch(topic -> topic.cleanup().compacts() && topic.partitionCount() > topic.firstPartitionCount());
-        awaitSilence(
-                "flushes, replicates or changes its metadata",
-                timelyTraffic,
-                hasGrownTable ? CompactionWorkload.QUEUE_PATIENCE : Duration.ZERO);
+        awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
         excuseTraffic.run();
         // A store goes on to sort its old segments, once, and at a set pace.
         long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
