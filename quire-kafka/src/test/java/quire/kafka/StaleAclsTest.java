@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import java.io.UncheckedIOException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -125,6 +127,23 @@ class StaleAclsTest {
 
                 assertThat(reply.join().topics()).hasSize(1);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "The node hangs up, which kafkajs takes for a wrong password", withExceptions = UncheckedIOException.class)
+    void aLoginThatTheNodeHasYetToHearOfIsAcceptedOnTheSameConnection() throws IOException {
+        try (var node = new SecureServer(); RawClient app = node.connect()) {
+            var sync = new CompletableFuture<Boolean>();
+            node.broker.synced = sync;
+            long asked = node.broker.syncsAsked.get();
+            Thread.startVirtualThread(() -> {
+                TestServer.await("the node asks the controller", () -> node.broker.syncsAsked.get() > asked);
+                node.addRestricted("acme.app", false);
+                sync.complete(true);
+            });
+
+            assertThat(SecureServer.logIn(app, "acme.app", SecureServer.PASSWORD)).isEqualTo(Errors.NONE);
         }
     }
 
