@@ -1,10 +1,9 @@
 package quire.kafka;
 
-import java.io.UncheckedIOException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Acl;
 import quire.model.metadata.Change;
 import quire.model.metadata.Login;
@@ -84,7 +84,9 @@ class StaleAclsTest {
 
                 app.send(commit(7, orders, secrets), 9);
                 app.send(commit(8, orders), 9);
-                TestServer.await("both have begun", () -> node.server.stats().requests() == started + 2);
+                TestServer.await(
+                        "the first has begun", () -> node.server.stats().requests() > started);
+                assertThat(app.staysSilentFor(300)).isTrue();
                 sync.complete(true);
 
                 assertThat(SecureServer.errorsIn(app.receive(OffsetCommitResponseData.class)))
@@ -131,9 +133,12 @@ class StaleAclsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The node hangs up, which kafkajs takes for a wrong password", withExceptions = UncheckedIOException.class)
+    @ExpectedToFail(
+            value = "The node hangs up, which kafkajs takes for a wrong password",
+            withExceptions = UncheckedIOException.class)
     void aLoginThatTheNodeHasYetToHearOfIsAcceptedOnTheSameConnection() throws IOException {
-        try (var node = new SecureServer(); RawClient app = node.connect()) {
+        try (var node = new SecureServer();
+                RawClient app = node.connect()) {
             var sync = new CompletableFuture<Boolean>();
             node.broker.synced = sync;
             long asked = node.broker.syncsAsked.get();
@@ -143,7 +148,8 @@ class StaleAclsTest {
                 sync.complete(true);
             });
 
-            assertThat(SecureServer.logIn(app, "acme.app", SecureServer.PASSWORD)).isEqualTo(Errors.NONE);
+            assertThat(SecureServer.logIn(app, "acme.app", SecureServer.PASSWORD))
+                    .isEqualTo(Errors.NONE);
         }
     }
 
