@@ -18,6 +18,9 @@ Two heap dumps, 22 minutes and 1,300 tenants apart, were compared by the field t
 | Deleted tenants' rows in the ledgers and the catalog | 1.0 MB | **Grows for good** |
 | Deleted tenants' accounts | 0.05 MB | **A leak.** Pruning spared every name with a row, and a deleted tenant keeps one |
 
+A second run of 39 minutes, with both leaks mended, kept those references and accounts flat. Its heaps still rose, to between 50 and 54 MiB. Ratis was caching 13,900 entries, where it had just dropped them at that point of the first run.
+So neither run was long enough to show every cache full.
+
 **Why those rows stay.** A deleted tenant's totals are its bill, which the manual says stays, and its catalog row keeps a later tenant of that name from its groups. They take about 750 bytes on each of three nodes, and less in a larger
 cluster, so 30,000 deleted tenants take 22 MB. Dropping them would delete what nobody asked to. The archive of hours can't stand in: it expires, and totals must add up from what the nodes alone report. Nothing was built.
 
