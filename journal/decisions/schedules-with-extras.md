@@ -29,3 +29,9 @@ Such a schedule takes about 3 to 5 s of a busy machine's core, several times a u
 | 10000019, 10000045, 10000048 | Traffic at rest | An added partition's cleaner asks after the first partition's queues, until they count as abandoned. It did so every second, and now backs off. Traffic is excused for 30 s after a question |
 | 10001768 | A replaced value stayed | During the wait, the partition went home to a journal whose loss was accepted, so the checker missed its cleaning |
 | 10000093 | A take-over was refused | After version 1 it needs `--stopped` |
+
+**How many have run.** Seeds 10,000,001 to 10,002,400 ran after those fixes, spread over three commits. Only 10001768 and the following one failed. The rest of the first twenty thousand haven't run.
+
+**Open: seed 10002368.** A message that was acknowledged after a loss lay just before its partition's start. It committed at 48.60 s, under a new leader, and a trim took the whole partition at 48.81 s,
+in a quarter of a second in which the policy allowed deletion. `AfterLossWatch` notes what is due only among messages that are acknowledged by then, so a late acknowledgement would explain it.
+That wasn't confirmed, nor that the message was due.
