@@ -15,3 +15,5 @@ A write waits only if some journal avoids the full disks, so never on three node
 **Left.** If no journal avoids the three full disks, a new replica is still begun only after a minute (`DiskTroubleTest.threeFullReplicas…`). Beginning it at once was tried earlier, and copied journals that retention was about to free.
 
 **Test.** `FullNodesTest.twoFullNodesRefuseNotEven…`.
+
+**The fix is incomplete.** On real nodes with two of five disks full, an independent test still had 11 and 6 writes refused at once, in two runs. By reading, `WaitForRoom` learns of a full disk only at the next tick, while the refusal goes by the present headroom.
