@@ -128,11 +128,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-hot-set-that-moves](decisions/a-hot-set-that-moves.md): which tenants need clients of their own, so that the generator adds no delay
 - [a-random-stream-for-each-part](decisions/a-random-stream-for-each-part.md): A random stream for each part of the simulator
 - [a-repeatable-search](decisions/a-repeatable-search.md): small steps, pinned nodes, data in memory and one generator
+- [all-features-on-the-same-partitions](decisions/all-features-on-the-same-partitions.md): one fault campaign has transactions, a table, a queue and large messages share four moving partitions
 - [differential-test](decisions/differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
 - [fault-test](decisions/fault-test.md): what it is made of, and how we know that it can fail
 - [load-generator](decisions/load-generator.md): a generator that can't flatter either broker
 - [moves-in-the-simulator](decisions/moves-in-the-simulator.md): aiming faults at a move's steps, counting what was reached, and two bugs
+- [schedules-with-extras](decisions/schedules-with-extras.md): seeds from 10,000,001 on have large messages, all features at once, version 1, and checks after a loss
 - [tests-side-by-side](decisions/tests-side-by-side.md): why bin/test has a runner of its own, and what a job is given
+- [what-no-node-can-fix](decisions/what-no-node-can-fix.md): the known issues that stay, each with the two histories that a node can't tell apart, or the promise that a fix would break
 
 ### The controller
 
@@ -149,6 +152,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### The shape of the code
 
+- [bugs-in-callbacks](decisions/bugs-in-callbacks.md): every future in a node reports what its callbacks throw, and a test that meets such a report fails
 - [formats-that-can-evolve](decisions/formats-that-can-evolve.md): structures that grow at the end, measured against protobuf
 - [reading-what-people-write](decisions/reading-what-people-write.md): One module reads what people write
 - [renames](decisions/renames.md): the old and new names of classes and packages
@@ -206,7 +210,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
-- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): no change beyond the spread of the runs, without a bucket
+- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): the same p99, and 3 to 19% more CPU in the latest runs, without a bucket
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
 
 ### Other entries
@@ -222,27 +226,33 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [checking-replaced-tests](experiments/checking-replaced-tests.md): which rewritten tests had become looser, what was restored, and two failures explained
 - [failures-without-a-proven-cause](experiments/failures-without-a-proven-cause.md): what can still be said of twelve old ones
 - [faults-that-were-missing](experiments/faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
+- [four-admitted-faults-looked-at-again](experiments/four-admitted-faults-looked-at-again.md): uncharged reads and rewrites, reverted settings, bills during moves, and the console's redrive
 - [fuzzing](experiments/fuzzing.md): those that Jazzer found
 - [hostile-tenant-review](experiments/hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
 - [independent-review](experiments/independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
+- [moves-under-transactions](experiments/moves-under-transactions.md): no reader got an uncommitted message, or missed a committed one
 - [recorded-check-of-everything-together](experiments/recorded-check-of-everything-together.md): No loss or wrong answer in 118 faults; the door's memory grew, and healthy disks were called damaged
 - [recorded-check-of-transactions-bills-and-zones](experiments/recorded-check-of-transactions-bills-and-zones.md): No loss in 133 faults; a split holds transactions open, and faults let groups past their quota
 - [review-of-billing-quiet-commits-and-topic-settings](experiments/review-of-billing-quiet-commits-and-topic-settings.md): rewritten batches hid their retries; a deleted tenant paid for later reads
 - [review-of-controllers-tiering-and-changed-tests](experiments/review-of-controllers-tiering-and-changed-tests.md): One early expiry after an upgrade, two holes in the simulator's checker, and two weaker tests
 - [review-of-groups](experiments/review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
+- [review-of-loosened-checks](experiments/review-of-loosened-checks.md): which are strict again, and why the others can't be
 - [review-of-overload-and-fragile-writers](experiments/review-of-overload-and-fragile-writers.md): a leader whose flush is over 1.2 s late resigns, and plain producers then repeat messages; the rest held
 - [review-of-tenants-access](experiments/review-of-tenants-access.md): A review of tenants' access
 - [review-of-tests-changed-since-0.2.0](experiments/review-of-tests-changed-since-0.2.0.md): which checks became weaker, which were restored, and which only look changed
+- [review-of-tests-changed-since-9ae158a8](experiments/review-of-tests-changed-since-9ae158a8.md): which checks became weaker, and what 0.2.0 could misread
 - [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
 - [reviewing-partitions-that-move](experiments/reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
 - [reviewing-recovery](experiments/reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
 - [simulator-findings](experiments/simulator-findings.md): those that the simulator found
+- [stalls-with-two-replicas-or-little-cpu](experiments/stalls-with-two-replicas-or-little-cpu.md): two old reports of long stalls, made again on one machine
 - [tests-that-changed](experiments/tests-that-changed.md): which tests the fixes made looser, which had to be, and what was restored
 - [the-numbered-promises](experiments/the-numbered-promises.md): the numbered list (P1, P2, …) that the recorded checks cite
 - [the-promises-checked-again](experiments/the-promises-checked-again.md): which held after the fixes, which broke, and which nobody checked
 - [the-promises-checked-as-a-service](experiments/the-promises-checked-as-a-service.md): recorded runs under faults, each promise's verdict, and what nobody checked
 - [trying-to-use-an-offset-twice](experiments/trying-to-use-an-offset-twice.md): A review of the jump after an accepted loss: one loss found and fixed, two runs under load, and the tests that changed
-- [twenty-five-thousand-schedules](experiments/twenty-five-thousand-schedules.md): Seven failed: four by the checker's mistake, one without a quorum, and two that are open
+- [twenty-five-thousand-schedules](experiments/twenty-five-thousand-schedules.md): Seven failed: five by the checker's mistake, one without a quorum, and one that is open
+- [what-grows-under-churn](experiments/what-grows-under-churn.md): two leaks, several caches that fill slowly, and the bills of deleted tenants
 
 ## Bugs
 
@@ -262,13 +272,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [each-run-counts-usage-apart](bugs/billing/each-run-counts-usage-apart.md): each start while a node was away left a share of usage for good
 - [final-refusals-from-stale-state](bugs/billing/final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
 - [group-quota-after-a-stop](bugs/billing/group-quota-after-a-stop.md): Stopping a node failed a tenant's consumers
+- [groups-in-transit-did-not-count](bugs/billing/groups-in-transit-did-not-count.md): a failed node's groups counted nowhere until others had loaded them
 - [large-requests-paid-twice](bugs/billing/large-requests-paid-twice.md): the node and the quota's keeper both collected the debt
 - [many-producers-passed-the-quota](bugs/billing/many-producers-passed-the-quota.md): a request was charged only once it had been read
 - [no-transactional-commit-at-the-quota](bugs/billing/no-transactional-commit-at-the-quota.md): every pending offset counted as growth
 - [racing-writers-overshoot](bugs/billing/racing-writers-overshoot.md): every node took the same room in `stored-bytes` for its own
 - [reconnecting-escapes-a-rate](bugs/billing/reconnecting-escapes-a-rate.md): the first request of a connection that isn't a tenant's never waited for a debt
 - [refused-writes-were-billed](bugs/billing/refused-writes-were-billed.md): a tenant paid for every retry while a disk was full or a journal was down
-- [trickles-keep-a-large-batch-out](bugs/billing/trickles-keep-a-large-batch-out.md): open; near a quota's limit, small writers' claims leave a large batch no turn
+- [trickles-keep-a-large-batch-out](bugs/billing/trickles-keep-a-large-batch-out.md): near a quota's limit, small writers' claims left a large batch no turn
 - [usage-across-restarts](bugs/billing/usage-across-restarts.md): usage for billing was lost at every restart
 - [usage-billed-twice-from-an-early-copy](bugs/billing/usage-billed-twice-from-an-early-copy.md): a restored disk had counts that had been moved to another share
 - [usage-copied-to-an-older-keeper](bugs/billing/usage-copied-to-an-older-keeper.md): during an upgrade, `copied` was said of counts that no other node had
@@ -280,6 +291,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Clients, groups and tenants
 
+- [a-denied-topic-lets-commits-overtake](bugs/groups/a-denied-topic-lets-commits-overtake.md): it waited to hear of a grant, and the next commit on its connection didn't
 - [a-negative-commit-breaks-group-commands](bugs/groups/a-negative-commit-breaks-group-commands.md): a group that kafkajs had reset couldn't be described or moved
 - [kafkajs-stops-at-the-quota-of-connections](bugs/security/kafkajs-stops-at-the-quota-of-connections.md): it takes a close in the middle of SASL for a failed login
 
@@ -310,40 +322,51 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Consumer groups and queues
 
-- [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): open: a shard that loaded during a connection's silence doubts its commit
+- [a-cut-off-coordinator-holds-transactional-offsets](bugs/groups/a-cut-off-coordinator-holds-transactional-offsets.md): it told producers to retry there, though the group had moved
+- [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): a shard that loaded during a connection's silence doubted its commit
 - [a-full-queue-lowers-commits](bugs/groups/a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-java-member-repeats-an-old-commit](bugs/groups/a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
 - [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
 - [a-refusal-in-mid-rebalance-is-ignored](bugs/groups/a-refusal-in-mid-rebalance-is-ignored.md): A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss
+- [a-stale-assignment-stops-an-upgrade](bugs/groups/a-stale-assignment-stops-an-upgrade.md): the library's assignor failed on a partition that doesn't exist
+- [aborted-job-was-cleaned-away-uncounted](bugs/queues/aborted-job-was-cleaned-away-uncounted.md): They count as expired in a `read_uncommitted` queue
 - [acceptance-failed-yet-took-effect](bugs/queues/acceptance-failed-yet-took-effect.md): A repeat is confirmed, or is told that the outcome is unknown
-- [an-offset-expires-under-an-open-transaction](bugs/groups/an-offset-expires-under-an-open-transaction.md): open: after the abort, the group has no offset
+- [an-offset-expires-under-an-open-transaction](bugs/groups/an-offset-expires-under-an-open-transaction.md): after the abort, the group had no offset
+- [an-operator-widened-a-tenants-pattern](bugs/security/an-operator-widened-a-tenants-pattern.md): members with the same pattern share one result, which could have an operator's rights
 - [an-unloaded-group-says-carry-on](bugs/groups/an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
 - [an-upgrade-during-a-rebalance](bugs/groups/an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
 - [backed-off-jobs-filled-the-heap](bugs/queues/backed-off-jobs-filled-the-heap.md): The queues' budget ignored the heap, and a range took four times its weight
 - [cleaning-removes-unfinished-jobs](bugs/groups/cleaning-removes-unfinished-jobs.md): a later message with the same key replaced a job that no worker had finished
+- [compaction-took-an-added-partitions-jobs](bugs/queues/compaction-took-an-added-partitions-jobs.md): An added partition isn't cleaned while it lacks a queue that the first has
 - [crowded-shard-never-loads](bugs/groups/crowded-shard-never-loads.md): Three tenants made a shard of groups unloadable
 - [delayed-queue-missed-a-job](bugs/queues/delayed-queue-missed-a-job.md): Only a waiting fetch let a write start a sweep
 - [delayed-queue-repeated-an-accepted-job](bugs/queues/delayed-queue-repeated-an-accepted-job.md): An empty read was taken to end at offset 0
 - [deleted-group-came-back-after-a-loss](bugs/queues/deleted-group-came-back-after-a-loss.md): Only the coordinator can tell a lost queue from a deleted one
 - [deleted-group-left-queues](bugs/queues/deleted-group-left-queues.md): A start that half failed was recorded nowhere
 - [deposed-coordinator-says-carry-on](bugs/groups/deposed-coordinator-says-carry-on.md): A deposed coordinator told its members to carry on
+- [failing-jobs-stopped-their-queue](bugs/queues/failing-jobs-stopped-their-queue.md): Messages that keep failing, or await letters, wait in compressed bundles
+- [good-job-died-of-a-silent-last-delivery](bugs/queues/good-job-died-of-a-silent-last-delivery.md): Silence kills a message only if it was all that its worker had, from any node
 - [job-dated-1969-stopped-its-queue](bugs/queues/job-dated-1969-stopped-its-queue.md): Kafka's builder refuses negative timestamps, which Produce admits
 - [job-in-the-bucket-stopped-local-ones](bugs/queues/job-in-the-bucket-stopped-local-ones.md): Old messages are served only just after the bucket has answered
 - [jobs-were-dropped-by-default](bugs/queues/jobs-were-dropped-by-default.md): The default limit of five deliveries is gone, and failing jobs come alone and take turns
 - [letter-that-cannot-be-written](bugs/queues/letter-that-cannot-be-written.md): Letters have room for their headers, and dying messages keep no new one out
+- [letters-of-an-inflating-batch-were-slow](bugs/queues/letters-of-an-inflating-batch-were-slow.md): A batch of letters is bounded by its compressed size
 - [listing-after-a-whole-restart](bugs/groups/listing-after-a-whole-restart.md): A listing left groups out after all the nodes had restarted
 - [listing-leaves-groups-out](bugs/groups/listing-leaves-groups-out.md): A listing of groups left groups out
 - [long-lock-ended-after-ten-minutes](bugs/queues/long-lock-ended-after-ten-minutes.md): Idle connections were closed, and their locks with them
 - [lost-metadata-reverted-queue-settings](bugs/queues/lost-metadata-reverted-queue-settings.md): The safer value of each setting is kept
 - [one-message-ended-every-node](bugs/queues/one-message-ended-every-node.md): Kafka's parser built 20 million headers; queues now copy records as bytes
 - [overlapping-deletion-lost-jobs](bugs/queues/overlapping-deletion-lost-jobs.md): Joins, resets and deletions of one group no longer overlap
+- [partition-added-after-a-reset-lost-jobs](bugs/queues/partition-added-after-a-reset-lost-jobs.md): An added partition is read from its beginning, with or without earlier workers
 - [redrive-committed-an-aborted-job](bugs/queues/redrive-committed-an-aborted-job.md): A letter now waits for its transaction, and says if that was aborted
 - [redrive-repeated-and-skipped-letters](bugs/queues/redrive-repeated-and-skipped-letters.md): Steps are saved before they are written, and repeated under the same producer id
 - [redrive-wrote-to-the-wrong-topic](bugs/queues/redrive-wrote-to-the-wrong-topic.md): Any prefix was taken for the tenant
 - [renewed-lock-was-short](bugs/queues/renewed-lock-was-short.md): A renewal kept the old duration, and the reply gave the new
+- [repeated-deletion-was-refused-yet-lost-jobs](bugs/queues/repeated-deletion-was-refused-yet-lost-jobs.md): Joins wait for a failed deletion's retry
 - [reset-replayed-other-partitions](bugs/queues/reset-replayed-other-partitions.md): They were taken for added partitions
+- [retention-took-a-message-before-its-letter](bugs/queues/retention-took-a-message-before-its-letter.md): Retention stops at a dying message, whose letter may then exceed the quota
 
 ### Fetches and metadata
 
@@ -368,9 +391,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-empty-read-after-a-copied-state](bugs/reads/an-empty-read-after-a-copied-state.md): the piece had gone without being seen as sealed
 - [an-old-count-of-partitions](bugs/reads/an-old-count-of-partitions.md): and did so with no fault, just after another node had confirmed the new one
 - [closes-stall-a-healthy-journal](bugs/reads/closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away
+- [consumers-without-sessions-took-all-cores](bugs/reads/consumers-without-sessions-took-all-cores.md): each repeated its whole list every 50 ms; they now take turns
 - [default-clients-and-a-frozen-leader](bugs/reads/default-clients-and-a-frozen-leader.md): no node can end the client's wait, so a front door does
 - [deposed-leader-keeps-clients](bugs/reads/deposed-leader-keeps-clients.md): A deposed leader kept its producers
 - [describing-all-topics-hangs](bugs/reads/describing-all-topics-hangs.md): Describing 150,000 topics never returned
+- [errors-for-delays-restart-kafkajs](bugs/reads/errors-for-delays-restart-kafkajs.md): five retriable errors restart its consumer, so it is now told nothing while records wait for memory or the bucket
 - [existing-topics-called-absent](bugs/reads/existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
 - [moves-starve-a-listing-of-sizes](bugs/reads/moves-starve-a-listing-of-sizes.md): DescribeLogDirs began again after each wait, and met new arrivals
 - [no-such-topic-while-it-is-served](bugs/reads/no-such-topic-while-it-is-served.md): a repeated deletion didn't wait for the leaders
@@ -388,14 +413,15 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
-- [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age now gives it away, though a late write can't be told
+- [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age gives it away, and some late writes too
 - [a-live-producer-forgotten](bugs/producers/a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
 - [a-lowered-size-limit](bugs/producers/a-lowered-size-limit.md): a trim by the old `retention.bytes` hid a lower one
 - [a-power-cut-renews-a-timeout](bugs/producers/a-power-cut-renews-a-timeout.md): an idle journal's time went back to the entry that had opened the transaction
 - [a-producer-older-than-a-forgotten-name](bugs/producers/a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
 - [a-producer-that-returns-to-many-partitions](bugs/producers/a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [a-refusal-makes-librdkafka-repeat-others](bugs/producers/a-refusal-makes-librdkafka-repeat-others.md): open: it sends unanswered batches again under a new epoch, and no node can safely tell
-- [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): open: the connection is closed, so its producer retries until it times out
+- [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): the connection was closed, so its producer retried until it timed out; a node now takes 100 MiB, one such request at a time
+- [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): open: backups have no sequence numbers
 - [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
 - [a-stored-batch-refused-for-good](bugs/producers/a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [a-taken-back-sequence-waits-for-its-batch](bugs/producers/a-taken-back-sequence-waits-for-its-batch.md): Other messages wait two seconds for the batch whose sequence they took, and restamped retries carry a digest
@@ -411,11 +437,13 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [kafkajs-drops-a-partition-from-its-retry](bugs/producers/kafkajs-drops-a-partition-from-its-retry.md): open, and why no node's answer prevents it
 - [moves-reorder-plain-producers](bugs/producers/moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
 - [other-messages-under-a-stored-sequence](bugs/producers/other-messages-under-a-stored-sequence.md): kafkajs's new messages were acknowledged as a retry, and dropped
+- [overlapping-writes-are-forwarded](bugs/producers/overlapping-writes-are-forwarded.md): the old leader now forwards overlapping writes, wherever it is still running
 - [overload-moves-a-leader](bugs/producers/overload-moves-a-leader.md): a leader resigned for its own lag; now only the health table judges slowness
 - [pins-are-forgotten](bugs/producers/pins-are-forgotten.md): two ways in which balancing could still change a fragile writer's leader
 - [producer-ids-without-a-quorum](bugs/producers/producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [refused-for-an-archive](bugs/producers/refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
 - [rehoming-loses-first-writes](bugs/producers/rehoming-loses-first-writes.md): writes with acks=0 are now forwarded to the new leader
+- [retries-that-the-header-hides](bugs/producers/retries-that-the-header-hides.md): a lone message across a change of settings, and a compressed batch with new times from long ago
 - [retry-older-than-five-batches](bugs/producers/retry-older-than-five-batches.md): after a failover, a stock producer could be stuck
 - [sarama-was-taken-for-kafkajs](bugs/producers/sarama-was-taken-for-kafkajs.md): its rebatched retries were stored again
 - [slow-producers-cut-off](bugs/producers/slow-producers-cut-off.md): Producers on a slow link were cut off
@@ -438,6 +466,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-void-transaction-stays-open](bugs/recovery/a-void-transaction-stays-open.md): it could never commit, yet held consumers up until its timeout
 - [accept-loss-succeeded-while-they-waited](bugs/recovery/accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile
 - [consumers-without-epochs-after-a-loss](bugs/recovery/consumers-without-epochs-after-a-loss.md): Partly open: consumers that don't ask about epochs skip messages after an accepted loss
+- [copies-of-disks-go-unnoticed](bugs/recovery/copies-of-disks-go-unnoticed.md): a folder that shows to be a copy is no witness by itself
 - [decommission-and-set-aside-messages](bugs/recovery/decommission-and-set-aside-messages.md): "holds nothing now" was said of the node with the only copy
 - [departed-producers-writes-dropped](bugs/recovery/departed-producers-writes-dropped.md): A departed producer's writes were thrown away
 - [forgotten-topics-are-noticed](bugs/recovery/forgotten-topics-are-noticed.md): A node that holds a forgotten topic always says so
@@ -452,11 +481,17 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [two-bad-disks](bugs/recovery/two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [what-an-old-catalog-undid](bugs/recovery/what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords
 
+### Replication and failover
+
+- [a-follower-never-gains-on-a-full-link](bugs/replication/a-follower-never-gains-on-a-full-link.md): open; it gets the same share of the link as the follower that is in sync
+
 ### Replication and health
 
 - [a-busy-node-looked-dead](bugs/replication/a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
+- [a-disk-on-the-edge-churned-in-sync-sets](bugs/replication/a-disk-on-the-edge-churned-in-sync-sets.md): a follower that was dropped for its disk served no hold
 - [a-fit-leader-resigns-to-a-lossy-node](bugs/replication/a-fit-leader-resigns-to-a-lossy-node.md): A fit leader resigns to a node that loses large packets
 - [a-full-link-demotes-a-healthy-node](bugs/replication/a-full-link-demotes-a-healthy-node.md): queues were taken for silence, so leaders changed and messages were repeated
+- [a-full-link-dropped-followers](bugs/replication/a-full-link-dropped-followers.md): its journals ran on two copies, for no gain
 - [a-handoff-too-large-for-the-path](bugs/replication/a-handoff-too-large-for-the-path.md): a leader that can't get a handoff gives way to a follower that can
 - [a-hot-journal-that-was-not-there-yet](bugs/replication/a-hot-journal-that-was-not-there-yet.md): adding a node could end the controller's own
 - [a-leader-that-cannot-read](bugs/replication/a-leader-that-cannot-read.md): it keeps its journals, and consumers of older messages wait
@@ -467,6 +502,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-rebuild-that-never-ended](bugs/replication/a-rebuild-that-never-ended.md): copying outlasts a change of leader, a restart, and a slow source
 - [a-running-leader-called-gone](bugs/replication/a-running-leader-called-gone.md): `quire status` misread an expired certificate
 - [a-silent-follower-hides-pieces](bugs/replication/a-silent-follower-hides-pieces.md): a listing of pieces was empty, and the fault test missed the moves that it aimed at
+- [a-slow-disk-kept-a-hot-journal](bugs/replication/a-slow-disk-kept-a-hot-journal.md): it now gives the journal up after 20 s
 - [a-slow-disk-stalls-a-moved-partition](bugs/replication/a-slow-disk-stalls-a-moved-partition.md): A partition that had just moved took no writes beside a slow disk
 - [a-state-too-large-to-send](bugs/replication/a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
 - [a-straggler-hides-among-starved-nodes](bugs/replication/a-straggler-hides-among-starved-nodes.md): a node that ran a third of the time was relieved after 80 s, and never demoted
@@ -477,12 +513,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [answering-pings-is-not-working](bugs/replication/answering-pings-is-not-working.md): a node that got no metadata was given journals, and kept them
 - [asking-the-same-source-twice](bugs/replication/asking-the-same-source-twice.md): a change of leader sent a catch-up back to the node that hadn't answered
 - [claims-that-defeat-each-other](bugs/replication/claims-that-defeat-each-other.md): nodes competed for the last room in a quota, and none got it
+- [consumers-fill-a-link](bugs/replication/consumers-fill-a-link.md): only links between nodes were watched, so a load that crept up looked like illness
 - [copies-on-one-host](bugs/replication/copies-on-one-host.md): all three copies could lie on one machine
 - [copies-that-cannot-reach-each-other](bugs/replication/copies-that-cannot-reach-each-other.md): `safe-to-stop` counted two copies with a cut link between them
 - [failover-with-many-journals](bugs/replication/failover-with-many-journals.md): choosing leaders took time quadratic in the number of journals
 - [followers-lost-in-turn](bugs/replication/followers-lost-in-turn.md): a leader whose links fail one after the other resigns
 - [followers-that-answer-but-get-nothing](bugs/replication/followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through
-- [hints-slow-a-starved-new-node](bugs/replication/hints-slow-a-starved-new-node.md): a campaign that cuts the controller's peer port went from about 7.5 s to about 10
+- [hints-slow-a-starved-new-node](bugs/replication/hints-slow-a-starved-new-node.md): a campaign that cuts the controller's peer port went from about 7.5 s to about 10; it now takes 5
+- [idle-disks-made-slow-ones-look-stalled](bugs/replication/idle-disks-made-slow-ones-look-stalled.md): a flush is now compared only with disks that were in use meanwhile
 - [lossy-links-hold-writes-up](bugs/replication/lossy-links-hold-writes-up.md): a leader whose links lose packets looks merely busy, and librdkafka queues behind it
 - [queries-in-step-keep-to-one-replica](bugs/replication/queries-in-step-keep-to-one-replica.md): a leader that lost large packets never found that out
 - [replacing-a-frozen-node](bugs/replication/replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals
@@ -505,6 +543,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-revoked-login-returns-as-an-owner](bugs/security/a-revoked-login-returns-as-an-owner.md): rotate took a restricted login that no ACL named for a new one
 - [a-revoked-operator-at-a-woken-node](bugs/security/a-revoked-operator-at-a-woken-node.md): an old reading of the operators' file still said yes
 - [a-right-password-called-wrong](bugs/security/a-right-password-called-wrong.md): a cut-off node refused a new login for good
+- [a-right-password-is-called-wrong](bugs/security/a-right-password-is-called-wrong.md): it judged by a catalog that it didn't have yet
 - [a-salt-shows-that-a-login-exists](bugs/security/a-salt-shows-that-a-login-exists.md): open: SCRAM gives a stranger the salt and iterations that a tenant's client chose
 - [a-stream-takes-every-allowance](bugs/security/a-stream-takes-every-allowance.md): a tenant's larger batch waited for as long as its stream ran
 - [a-tab-acts-as-the-next-tenant](bugs/security/a-tab-acts-as-the-next-tenant.md): after a log-out, another tab kept its screen and took up the next session
@@ -535,31 +574,44 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-few-dead-megabytes-keep-a-file](bugs/storage/a-few-dead-megabytes-keep-a-file.md): what was too little to look for was enough to keep a file from counting as mostly dead
 - [a-follower-counts-what-was-trimmed](bugs/storage/a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [a-full-laggard-stops-consumers](bugs/storage/a-full-laggard-stops-consumers.md): it can't catch up, so nobody confirms the leader once the third is down
+- [a-full-node-died-at-each-start](bugs/storage/a-full-node-died-at-each-start.md): partly mended: checkpoints leave the heap alone, but catching up still needs more
 - [a-group-waits-for-the-bucket](bugs/bucket/a-group-waits-for-the-bucket.md): the end of an epoch is looked for on the disk first
+- [a-laggard-reported-a-loss](bugs/bucket/a-laggard-reported-a-loss.md): it had evicted ahead of its own map, and took that for a hole
 - [a-large-batch-ends-recovery](bugs/storage/a-large-batch-ends-recovery.md): the log's scanner took a sound batch for damage, at a restart, in the scrub and in a rebuild of the index
 - [a-large-catalog-cannot-be-restored](bugs/bucket/a-large-catalog-cannot-be-restored.md): the restore's commands were four times the size that a node sends
+- [a-late-piece-was-listed-twice](bugs/bucket/a-late-piece-was-listed-twice.md): a late table stayed as it was, though an upload had since tiered what its copy held
 - [a-leap-of-the-monotonic-clock](bugs/storage/a-leap-of-the-monotonic-clock.md): it expired young messages, and so did a clock that ran fast
 - [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
+- [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
+- [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
 - [a-restore-skips-backups-from-the-future](bugs/bucket/a-restore-skips-backups-from-the-future.md): the latest rests on no clock, and times are checked against the bucket's
 - [a-restore-vouches-for-deleted-messages](bugs/bucket/a-restore-vouches-for-deleted-messages.md): backups are later than the time that they vouch for, so a restore now looks for deletions in between
+- [a-restore-vouches-for-what-another-cluster-erases](bugs/bucket/a-restore-vouches-for-what-another-cluster-erases.md): the plan looks for heirs under every prefix that it needs
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
 - [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
+- [a-spared-value-and-its-tombstone-go-together](bugs/storage/a-spared-value-and-its-tombstone-go-together.md): a consumer that had read the value never saw its deletion
 - [a-trim-by-the-old-retention](bugs/storage/a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
-- [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): open: a piece can have no gap
+- [a-write-was-refused-before-its-partition-moved](bugs/storage/a-write-was-refused-before-its-partition-moved.md): the write now waits while its partition moves
+- [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): placeholders take the damaged batches' place
 - [cleaned-batches-ignore-their-limits](bugs/storage/cleaned-batches-ignore-their-limits.md): survivors were packed to 256 KiB and compressed at the default level, whatever they came from
 - [cleaning-rests-on-a-backlog](bugs/storage/cleaning-rests-on-a-backlog.md): a pass that ran out of room for keys waited a second before the next
+- [cleaning-went-round-behind-an-abort](bugs/storage/cleaning-went-round-behind-an-abort.md): a pass that could get no further than the last one still made a whole copy
 - [damage-under-uncommitted-entries](bugs/storage/damage-under-uncommitted-entries.md): a damaged segment was never mended
+- [deleted-messages-stay-in-the-bucket](bugs/bucket/deleted-messages-stay-in-the-bucket.md): the objects of a lost epoch were never swept
 - [descriptors-of-tables](bugs/storage/descriptors-of-tables.md): a descriptor leaked for each data file
 - [files-found-at-start](bugs/storage/files-found-at-start.md): two restored disks and a power cut lost messages
 - [full-disks-leave-damage-unmended](bugs/storage/full-disks-leave-damage-unmended.md): a repair waits for room, and consumers for the repair
 - [full-for-its-own-copies](bugs/storage/full-for-its-own-copies.md): a rewrite on a nearly full disk had quiet tenants refused, sometimes for good
 - [full-replica-never-trimmed](bugs/storage/full-replica-never-trimmed.md): a replica left out for its full disk never came back
 - [groups-took-the-checkpoints-room](bugs/storage/groups-took-the-checkpoints-room.md): on nearly full disks, commits filled what a renewal had freed, and then no deletion could be recorded
+- [kafkajs-backs-off-from-a-node](bugs/bucket/kafkajs-backs-off-from-a-node.md): it now gets no records and no error; the other answers are worse
+- [large-messages-stop-a-cleaning](bugs/storage/large-messages-stop-a-cleaning.md): their batches are now kept as they are
 - [messages-are-evicted-unchecked](bugs/bucket/messages-are-evicted-unchecked.md): every byte is read back after the upload and before the eviction
 - [nodes-disagree-on-the-prefix-or-key](bugs/bucket/nodes-disagree-on-the-prefix-or-key.md): nodes mark the place that they use, and most of them decide
+- [one-gone-object-blocks-a-journals-map](bugs/bucket/one-gone-object-blocks-a-journals-map.md): a new map has whatever can be found
 - [outdated-table-of-contents](bugs/storage/outdated-table-of-contents.md): a partition served another journal's batches
 - [read-errors-that-pass](bugs/storage/read-errors-that-pass.md): read errors that pass made the store delete sound files
 - [rebuilding-on-a-full-node](bugs/storage/rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
@@ -567,11 +619,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [scrubbing-across-restarts](bugs/storage/scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
 - [short-retention-is-not-backed-up](bugs/bucket/short-retention-is-not-backed-up.md): they are now uploaded, unless they keep less than a restore may lose
 - [skipped-surveys-free-nothing](bugs/storage/skipped-surveys-free-nothing.md): only the head of the surveys' queue was looked at
+- [state-outgrew-a-followers-heap](bugs/storage/state-outgrew-a-followers-heap.md): followers report what they hold, and transactions' limits follow the heap
 - [stepping-over-damage](bugs/storage/stepping-over-damage.md): stepping over one damaged message could take hours
 - [stores-that-differ-from-the-usual](bugs/bucket/stores-that-differ-from-the-usual.md): deadlines follow sizes, and a refused key holds up no other
 - [take-over-marks-the-wrong-prefix](bugs/bucket/take-over-marks-the-wrong-prefix.md): it checks the owner, and asks whether any node still runs
+- [take-over-trusts-marks-from-before-a-rollback](bugs/bucket/take-over-trusts-marks-from-before-a-rollback.md): only a finalised cluster's silence shows that it has stopped
 - [tenants-are-not-saved-before-the-first-topic](bugs/bucket/tenants-are-not-saved-before-the-first-topic.md): only journal 0's leader saved the catalog
 - [two-full-replicas](bugs/storage/two-full-replicas.md): two full disks stopped a partition for a minute while others had room
+- [two-savers-of-the-catalog-share-a-name](bugs/bucket/two-savers-of-the-catalog-share-a-name.md): two nodes saved it in the same millisecond
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
 
@@ -584,9 +639,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [a-blank-node-answers-for-any-cluster](bugs/controller/a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's
 - [a-blank-node-joins-whoever-dials](bugs/controller/a-blank-node-joins-whoever-dials.md): an empty node at another cluster's old address joined that one
+- [a-catalog-too-large-to-send](bugs/controller/a-catalog-too-large-to-send.md): a new node gathers it in parts
 - [a-controller-out-of-reach](bugs/controller/a-controller-out-of-reach.md): a controller that kept its quorum but lost its other links fenced everybody
 - [a-drained-node-that-came-back](bugs/controller/a-drained-node-that-came-back.md): a pause undid a finished decommission
 - [a-full-disk-empties-the-term-file](bugs/controller/a-full-disk-empties-the-term-file.md): after an election on full disks, the controllers wait for an operator
+- [a-live-quorum-yields-to-a-loss](bugs/controller/a-live-quorum-yields-to-a-loss.md): nodes join a later era only once their own controllers can be no quorum
 - [a-moved-cluster-does-not-come-back](bugs/controller/a-moved-cluster-does-not-come-back.md): nodes and voters that were no seeds were sought only at their old addresses
 - [a-new-cluster-takes-a-live-ones-id](bugs/controller/a-new-cluster-takes-a-live-ones-id.md): after an accepted loss, because one of its addresses had been the other's
 - [a-new-node-at-an-old-address](bugs/controller/a-new-node-at-an-old-address.md): its answer was taken for the lost node's too, and stored bytes were billed twice
@@ -604,6 +661,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [empty-seeds-take-over-a-live-cluster](bugs/controller/empty-seeds-take-over-a-live-cluster.md): a zone returned empty, and the command that status offered emptied the other two
 - [power-cuts-under-the-controllers](bugs/controller/power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
 - [slow-controller-disk](bugs/controller/slow-controller-disk.md): one slow disk slowed every failover
-- [slow-disks-prevent-failover](bugs/controller/slow-disks-prevent-failover.md): open: with flushes of over a second everywhere, writes stop until the disks recover
+- [slow-disks-prevent-failover](bugs/controller/slow-disks-prevent-failover.md): each election was given up before its votes were flushed
 - [stale-metadata-behind-a-one-way-cut](bugs/controller/stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
+- [stragglers-after-a-stall-are-fenced](bugs/controller/stragglers-after-a-stall-are-fenced.md): the patience for a stall of most nodes ended the moment that half had answered
 - [the-next-controller-fences-for-every-journal](bugs/controller/the-next-controller-fences-for-every-journal.md): `safe-to-stop` checked the leading controller's heirs only against its own journals

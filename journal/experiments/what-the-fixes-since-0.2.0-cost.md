@@ -1,5 +1,5 @@
 # What the fixes since 0.2.0 cost
-<!-- index: Measurements | no change beyond the spread of the runs, without a bucket -->
+<!-- index: Measurements | the same p99, and 3 to 19% more CPU in the latest runs, without a bucket -->
 
 Three nodes with three cores each carried 100,000 messages of 1 KB a second, over 6,000 partitions, on an idle 32-core AMD EPYC virtual machine. Their data was in memory, and each flush took 250 µs.
 The two builds ran alternately, three times each, for 12 s after 22 s of warming up. CPU is the scheduler's count for the nodes, without their compilers. Every message was verified.
@@ -11,3 +11,13 @@ The two builds ran alternately, three times each, for 12 s after 22 s of warming
 | Their p99 to the consumer, ms | 23.9, 9.6, 10.9 | 9.9, 11.1, 10.2 |
 
 This load has no bucket, queue, compaction or transaction. The fix that should cost most, reading every uploaded byte back twice, hasn't been measured.
+
+A second series, by the same method, came after about seventy more fixes.
+
+| | `4ecd9dfd` | `79d1701a` |
+|---|---|---|
+| CPU for each message, µs | 23.0, 21.9, 25.0 | 23.7, 26.1, 27.8 |
+| Quiet tenants' p99 to the acknowledgement, ms | 17.8, 8.6, 9.0 | 8.6, 9.4, 9.0 |
+| Their p99 to the consumer, ms | 20.0, 10.2, 10.4 | 10.2, 11.3, 10.7 |
+
+The later build took 3%, 19% and 11% more CPU than the run before it. The machine slowed by 19% over the series, by a fixed yardstick, and against that the differences are -1%, 18% and 4%. The cause wasn't traced.
