@@ -36,7 +36,6 @@ import quire.node.config.NodeConfig;
 import quire.node.config.Settings;
 import quire.node.disk.CatalogFile;
 import quire.node.disk.ClusterVersionFile;
-import quire.node.disk.FolderOrigin;
 import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
 import quire.pacing.Cadence;
@@ -99,7 +98,6 @@ final class EngineHost implements Host {
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
-    private final FolderOrigin origin;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fuse) throws IOException {
         this.config = config;
@@ -130,7 +128,6 @@ final class EngineHost implements Host {
                 random);
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.controllersFile = new KnownControllersFile(config.data());
-        this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data());
         int eraAtStart = bookmarkFile.read(store.clusterId()).era();
         this.receiver = new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fuse);
         this.links =
@@ -231,22 +228,10 @@ final class EngineHost implements Host {
         return WatchedFuture.supplyAsync(() -> question.apply(engine), engineThread);
     }
 
-    /** A run that has joined no journal, such as a trial start, must leave the mark of that one's clean stop. */
-    private boolean isStillKnownByAnEarlierRun() {
-        Topology topology = engine.cluster().topology();
-        Set<Long> runs = topology.journals().stream()
-                .flatMap(row -> Stream.ofNullable(row.memberOn(self.node())))
-                .map(Member::incarnation)
-                .collect(Collectors.toSet());
-        return store.finishedRun() != 0
-                && !runs.contains(self.incarnation())
-                && (runs.contains(store.finishedRun()) || !topology.isRegistered(self));
-    }
-
     void close() {
         boolean hasStopped = loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
         links.close();
-        if (hasStopped && !isStillKnownByAnEarlierRun()) {
+        if (hasStopped) {
             store.finishRun(engine.self().incarnation());
         }
         store.close();
@@ -334,11 +319,6 @@ final class EngineHost implements Host {
     @Override
     public void saveControllers(List<Controllers.Seat> controllers) {
         controllersFile.keep(controllers, engine.cluster().topology().nodes().size(), maintenance);
-    }
-
-    @Override
-    public boolean wasDiskCopiedSince(long incarnation) {
-        return origin.wasCopiedSince(incarnation);
     }
 
     @Override

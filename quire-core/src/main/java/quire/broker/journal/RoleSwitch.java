@@ -295,8 +295,7 @@ public final class RoleSwitch {
                     journal.replica().epochBefore(journal.replica().committedEnd()),
                     journal.finishedRun(),
                     journal.lastWritten(),
-                    journal.replica().flushedEnd() == journal.replica().end(),
-                    journal.isOnACopy()));
+                    journal.replica().flushedEnd() == journal.replica().end()));
         }
     }
 
