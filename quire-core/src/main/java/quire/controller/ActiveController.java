@@ -122,7 +122,7 @@ final class ActiveController {
         this.rescue = new CatalogRescue(state, network);
         this.voters = new VoterKeeper(state, quorum, thread, config.replaceMillis());
         this.restore = new RestoreEditor(state, floors, pool::addExactly);
-        this.orders = new OperatorOrders(mover, policy, elector, history, auditor);
+        this.orders = new OperatorOrders(mover, policy::keepFromHome, elector, history, auditor);
         this.writer = new CommitWriter(state, quorum, network, thread);
         duplicates.recall(state.topology());
         this.registrar = new NodeRegistrar(clusterId, history, new VersionRules(state), detector, duplicates, network);

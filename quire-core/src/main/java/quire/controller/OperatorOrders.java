@@ -1,17 +1,23 @@
 package quire.controller;
 
+import java.util.List;
+import java.util.function.Consumer;
 import quire.controller.commit.PendingCommit;
 import quire.controller.election.LeaderElector;
 import quire.controller.move.PartitionMover;
-import quire.controller.policy.MovePolicy;
 import quire.controller.recovery.HistoryGuard;
 import quire.controller.recovery.PieceAuditor;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
+import quire.model.metadata.Move;
 
 /** Carries out the operators' commands that need more than one part of the controller. */
 record OperatorOrders(
-        PartitionMover mover, MovePolicy policy, LeaderElector elector, HistoryGuard history, PieceAuditor auditor) {
+        PartitionMover mover,
+        Consumer<List<Move>> onMoves,
+        LeaderElector elector,
+        HistoryGuard history,
+        PieceAuditor auditor) {
     AdminResult move(AdminCommand.MovePartitions command) {
         AdminResult verdict = mover.checkTarget(command.journal());
         if (verdict.isOk()) {
@@ -19,7 +25,7 @@ record OperatorOrders(
         }
         if (verdict.isOk()) {
             mover.request(command.moves());
-            policy.keepFromHome(command.moves());
+            onMoves.accept(command.moves());
         }
         return verdict;
     }
