@@ -204,6 +204,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [runs-for-storage](experiments/runs-for-storage.md): disk use, recovery, backlogs, rebuilds and full disks, with every run
 - [speed-work-after-0.2.0](experiments/speed-work-after-0.2.0.md): it failed its tests, so only its fixes are in the product; the rest is a patch
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
+- [stalls-of-cold-starved-nodes](experiments/stalls-of-cold-starved-nodes.md): the fixes since 9ae158a8 left the margin of the straggler's campaign as it was, and it is thin
 - [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
 - [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
@@ -466,7 +467,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-void-transaction-stays-open](bugs/recovery/a-void-transaction-stays-open.md): it could never commit, yet held consumers up until its timeout
 - [accept-loss-succeeded-while-they-waited](bugs/recovery/accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile
 - [consumers-without-epochs-after-a-loss](bugs/recovery/consumers-without-epochs-after-a-loss.md): Partly open: consumers that don't ask about epochs skip messages after an accepted loss
-- [copies-of-disks-go-unnoticed](bugs/recovery/copies-of-disks-go-unnoticed.md): a folder that shows to be a copy is no witness by itself
+- [copies-of-disks-go-unnoticed](bugs/recovery/copies-of-disks-go-unnoticed.md): open; noticing copies was built, and undone because it stops a cluster that is copied after a crash
 - [decommission-and-set-aside-messages](bugs/recovery/decommission-and-set-aside-messages.md): "holds nothing now" was said of the node with the only copy
 - [departed-producers-writes-dropped](bugs/recovery/departed-producers-writes-dropped.md): A departed producer's writes were thrown away
 - [forgotten-topics-are-noticed](bugs/recovery/forgotten-topics-are-noticed.md): A node that holds a forgotten topic always says so
@@ -596,6 +597,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
 - [a-write-was-refused-before-its-partition-moved](bugs/storage/a-write-was-refused-before-its-partition-moved.md): the write now waits while its partition moves
 - [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): placeholders take the damaged batches' place
+- [an-earlier-restore-misses-a-moved-copy](bugs/bucket/an-earlier-restore-misses-a-moved-copy.md): wrong clocks chose a backup with the partition's new piece, and one from before the copy that it lists
 - [cleaned-batches-ignore-their-limits](bugs/storage/cleaned-batches-ignore-their-limits.md): survivors were packed to 256 KiB and compressed at the default level, whatever they came from
 - [cleaning-rests-on-a-backlog](bugs/storage/cleaning-rests-on-a-backlog.md): a pass that ran out of room for keys waited a second before the next
 - [cleaning-went-round-behind-an-abort](bugs/storage/cleaning-went-round-behind-an-abort.md): a pass that could get no further than the last one still made a whole copy

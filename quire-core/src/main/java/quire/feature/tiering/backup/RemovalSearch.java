@@ -5,8 +5,10 @@ import static quire.model.WatchedFuture.completedFuture;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -34,7 +36,8 @@ final class RemovalSearch {
     enum Cause {
         TOPIC_DELETED("the topic was deleted"),
         RECORDS_DELETED("messages that hadn't expired were removed"),
-        KEEPS_LESS("its settings were changed to keep less");
+        KEEPS_LESS("its settings were changed to keep less"),
+        COPY_MISSED("a partition was cleaned and moved");
 
         final String text;
 
@@ -55,6 +58,9 @@ final class RemovalSearch {
     private final SavedObjects objects;
     private final Long2ObjectOpenHashMap<Latest> partitions = new Long2ObjectOpenHashMap<>();
     private final Map<PieceKey, Long> heldStarts = new HashMap<>();
+
+    /** The numbers of the cleaned copies that would be restored, by id. */
+    private final Map<Long, Set<Integer>> heldCopies = new HashMap<>();
 
     /** By topic number, the wall time of the latest removal that a manifest lists. */
     private final Map<Long, Long> removedMillis = new HashMap<>();
@@ -97,7 +103,9 @@ final class RemovalSearch {
             deletedMillis.put(Topic.numberOf(saved.id()), Long.MAX_VALUE);
         }
         heldStarts.put(keyOf(saved), own.startOffset());
-        if (!PieceIds.isCopy(saved.id())) {
+        if (PieceIds.isCopy(saved.id())) {
+            heldCopies.computeIfAbsent(saved.id(), _ -> new HashSet<>()).add(piece.number());
+        } else {
             long start = piece.gaps()
                     .skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own)
                             .startOffset());
@@ -211,6 +219,21 @@ final class RemovalSearch {
             }
         }
         return saved.piece().sealed() ? Math.min(start, saved.extent().endOffset()) : start;
+    }
+
+    /** A piece is saved only after the copies that it lists, but backups that are chosen by wrong clocks can have it without them. */
+    void findMissedCopies() {
+        partitions.forEach((id, latest) -> {
+            if (topics.atLast(Topic.numberOf(id)) != null
+                    && latest.piece.history().stream()
+                            .anyMatch(row -> row.isCopy()
+                                    && !row.isEmpty()
+                                    && !heldCopies
+                                            .getOrDefault(PieceIds.of(id, row.number()), Set.of())
+                                            .contains(row.number()))) {
+                note(Topic.numberOf(id), Cause.COPY_MISSED);
+            }
+        });
     }
 
     private void note(long topicNumber, Cause cause) {

@@ -104,6 +104,9 @@ final class RestorePlanner {
             readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
         }
         errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
+        if (asOfMillis.isPresent()) {
+            removals.findMissedCopies();
+        }
         removals.result(statedMillis())
                 .forEach((number, cause) -> removed.add(
                         "%s: %s after that time, or just before it".formatted(topics.nameOf(number), cause.text)));
