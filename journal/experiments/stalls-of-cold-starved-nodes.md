@@ -14,3 +14,6 @@ To see whether the build was at fault, eight campaigns of `STRAGGLER` ran side b
 
 All 48 kept every promise. One more run, with a profiler attached and a build on the same cores, stalled for 12.0 s. Early in it, the compilers had taken 38% of the nodes' CPU.
 Hot partitions leave their quiet journals only about 12 s after the load begins, which is after the first fault. Moving them sooner wasn't tried.
+
+`MOVES_AND_EQUIPMENT` failed again in the next full run, at 13.9 s, while a build shared four of the machine's cores. Both times it was at the fault after a power cut of all nodes.
+In the second, the cold nodes took 20 s to carry even the hot load, so 14 s of backlog remained when the next fault began. That campaign wasn't compared with `9ae158a8`'s.

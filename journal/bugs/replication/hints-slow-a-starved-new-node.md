@@ -32,3 +32,6 @@ These runs are too few to show what that gained, and the margin was still thinne
 Two campaigns ran side by side, on four cores each. The longest waits were 7.4 and 7.2 s before, and 4.8, 4.9 and 4.3 s after.
 
 **Tests.** `ControllerOutOfReachTest.aControllerThatLosesItsPeerPortIsFenced…`, `SendBacklogTest.theKernelIsAsked…`.
+
+**Three nodes keep the longer wait.** With the quick handover, `MisbehavingClientsTest` once saw the controller change under its hostile load. The logs were gone, so the cause is inferred: two busy engines were silent together for 0.8 s, while their voters ran.
+The quick handover now takes three silent nodes. No test makes that failure happen at will.

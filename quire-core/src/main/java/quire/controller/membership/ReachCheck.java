@@ -22,7 +22,7 @@ import quire.protocol.ControlMessage;
  *
  * <p>One node that is out of reach is fenced first. If it stays silent, or there are two, the controller asks the other
  * voters whom they reach, and hands over to one that reaches more. If it can't even ask, it lets the next voter try,
- * and it does that without further waiting if it has just lost every other node.
+ * and it does that without further waiting if it has just lost every other node, of three or more.
  */
 public final class ReachCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ReachCheck.class);
@@ -79,8 +79,9 @@ public final class ReachCheck {
         int reached = topology.nodes().size() - missing.size();
         boolean isAlone = reached <= 1;
         boolean isFirstTry = tick >= uninformedTick + UNINFORMED_RETRY_TICKS;
-        // Its own node answers, and its followers are running. So no stall explains that all the others fell silent.
+        // Its own node answers, and its followers are running. Two busy engines can stall together, but seldom more.
         boolean hasLostItsLinks = isAlone
+                && missing.size() > 2
                 && isFirstTry
                 && topology.node(quorum.self()) instanceof NodeInfo own
                 && detector.isResponsive(own);
