@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * result, or if a later step takes every failure for an outage. This one {@link UnexpectedFailure reports} it too, and so
  * does each future that is derived from it.
  */
-public final class WatchedFuture<T> extends CompletableFuture<T> {
+public class WatchedFuture<T> extends CompletableFuture<T> {
     public static <U> CompletableFuture<U> completedFuture(@Nullable U value) {
         var future = new WatchedFuture<U>();
         future.complete(value);

@@ -176,7 +176,9 @@ final class ListenerMachine extends BaseStateMachine {
         }
         bytesUntilSnapshot -= command.length;
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
-        return WatchedFuture.completedFuture(Message.EMPTY);
+        return leadership instanceof QuorumLeadership latest
+                ? latest.replies().applied()
+                : WatchedFuture.completedFuture(Message.EMPTY);
     }
 
     private void endRoster(Roster next, LogEnd last) {

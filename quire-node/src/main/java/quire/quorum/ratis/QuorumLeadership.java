@@ -48,6 +48,7 @@ public final class QuorumLeadership {
     private final Queue<Confirmation> confirmations = new ConcurrentLinkedQueue<>();
     private final AtomicLong confirmationsAsked = new AtomicLong();
     private final CompletableFuture<Void> ended = new WatchedFuture<>();
+    private final ReplyFence replies = new ReplyFence();
     // Written under Ratis's lock on the division, which is also held while it works out the commit index.
     private final Map<Integer, Long> confirmedByVoter = new HashMap<>();
     private volatile ReplyStamps.Round round;
@@ -74,6 +75,10 @@ public final class QuorumLeadership {
 
     long term() {
         return term;
+    }
+
+    ReplyFence replies() {
+        return replies;
     }
 
     void add(VoterFeed feed) {

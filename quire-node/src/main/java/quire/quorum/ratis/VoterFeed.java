@@ -175,7 +175,7 @@ final class VoterFeed extends LogAppenderBase {
     /** Doesn't wait for the thread: Ratis would do so holding a lock that the thread may need in order to finish. */
     @Override
     public CompletableFuture<LifeCycle.State> stopAsync() {
-        super.stopAsync();
+        leadership.replies().betweenReplies(super::stopAsync);
         return WatchedFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
