@@ -1,15 +1,14 @@
 package quire.quorum;
 
-import quire.quorum.ratis.RatisSettings;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import quire.quorum.ratis.RatisSettings;
 
 /** Holds Ratis in the middle of its reply to a command, where it asks for the command's size, and ends the term meanwhile. */
 @Isolated("Ratis's hooks for tests are static")
@@ -57,7 +57,8 @@ class ReplyAtTheEndOfATermTest {
             });
             voters.await("the reply to begin", () -> {
                 var answer = voters.quorum(voters.leader()).append(Ledger.command("last", 0));
-                CompletableFuture.anyOf(replying, answer.exceptionally(_ -> null)).join();
+                CompletableFuture.anyOf(replying, answer.exceptionally(_ -> null))
+                        .join();
                 return replying.isDone();
             });
             int leader = replying.join();
@@ -77,7 +78,8 @@ class ReplyAtTheEndOfATermTest {
     private void holdTheReplyTo(RaftClientRequest request) {
         Message original = request.getMessage();
         Message held = () -> {
-            if (Thread.currentThread().getName().endsWith("StateMachineUpdater") && replying.complete(RatisSettings.voterId(request.getServerId()))) {
+            if (Thread.currentThread().getName().endsWith("StateMachineUpdater")
+                    && replying.complete(RatisSettings.voterId(request.getServerId()))) {
                 Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> thrown.add(failure));
                 mayReply.join();
             }

@@ -56,6 +56,8 @@ public final class Voters implements AutoCloseable {
     private final int[] ports;
     private final int founders;
     private volatile long clusterId;
+    private volatile boolean haveMoved;
+    private volatile List<QuorumConfig.Voter> recorded = List.of();
     private final Map<Integer, Running> running = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new ArrayList<>();
     private @Nullable Switchboard switchboard;
@@ -82,6 +84,17 @@ public final class Voters implements AutoCloseable {
     /** As when a lost voter's address is given to another cluster's. Call before starting that one. */
     void takeAddress(int id, Voters from) {
         ports[id - 1] = from.ports[id - 1];
+    }
+
+    /** Gives every node a new address, which the others hear of as they would through their seeds. Call while none runs. */
+    void moveAll() {
+        Arrays.setAll(ports, _ -> freePort());
+        haveMoved = true;
+    }
+
+    /** Has every node's metadata name these as the controllers. */
+    void recordControllers(int... ids) {
+        recorded = QuorumConfig.Voter.all(addressesOf(ids));
     }
 
     void padSnapshots(int bytes) {
@@ -124,7 +137,12 @@ public final class Voters implements AutoCloseable {
 
             @Override
             public List<QuorumConfig.Voter> controllers() {
-                return List.of();
+                return recorded;
+            }
+
+            @Override
+            public Optional<QuorumConfig.Voter> advertised(int node) {
+                return haveMoved ? Optional.of(addressOf(node, id)) : Optional.empty();
             }
 
             @Override
@@ -134,12 +152,16 @@ public final class Voters implements AutoCloseable {
         };
     }
 
-    CompletableFuture<Void> propose(int... ids) {
-        SortedMap<Integer, Address> next = new TreeMap<>();
+    SortedMap<Integer, Address> addressesOf(int... ids) {
+        SortedMap<Integer, Address> addresses = new TreeMap<>();
         Arrays.stream(ids)
-                .forEach(id -> next.put(
+                .forEach(id -> addresses.put(
                         id, Address.ofQuorumPort("127.0.0.1", addressOf(id, 0).port())));
-        return quorum(leader()).changeVoters(next);
+        return addresses;
+    }
+
+    CompletableFuture<Void> propose(int... ids) {
+        return quorum(leader()).changeVoters(addressesOf(ids));
     }
 
     /** Returns once those of them that run agree. */

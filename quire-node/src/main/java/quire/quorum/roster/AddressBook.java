@@ -23,9 +23,11 @@ public record AddressBook(QuorumConfig config, NodeKnowledge node, MovedVoters m
         return roster.seats().stream().map(this::addressOf).toList();
     }
 
+    /** A node never dials itself, but as the leader it writes its own address into the metadata and the next roster. */
     private Voter addressOf(Roster.Seat seat) {
         int id = seat.voter().id();
         return find(config.voters(), id)
+                .or(() -> find(List.of(config.self()), id))
                 .filter(listed -> !seat.outdated().contains(listed))
                 .or(() -> moved.addressOf(id))
                 .or(() -> seat.voter().host().isEmpty() ? find(node.controllers(), id) : Optional.empty())

@@ -1,7 +1,7 @@
 package quire.quorum.roster;
 
 import java.io.IOException;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -57,21 +57,30 @@ public final class RosterFollower implements AutoCloseable {
      * one, the metadata will say so.
      */
     public void calledBy(Voter caller, Roster own) {
-        book.witnesses(own).stream()
+        // At each address, since the one in this node's roster may be from before a move.
+        List<Voter> addresses = book.witnesses(own).stream()
                 .filter(known -> known.id() == caller.id())
-                .findFirst()
-                .or(() -> Optional.of(caller).filter(_ -> book.config().tls() == null))
-                .ifPresent(node -> ask(node, true));
+                .toList();
+        addresses.forEach(node -> ask(node, true));
+        if (addresses.isEmpty() && book.config().tls() == null) {
+            ask(caller, true);
+        }
     }
 
     public void ask(Voter node, boolean hasCalled) {
         ask(node, (theirs, _) -> adoptIfDue(node, theirs, hasCalled));
     }
 
-    /** Finds out whether a silent voter has moved. */
-    void lookFor(Roster.Seat seat) {
-        book.leadsTo(seat)
-                .forEach(lead -> ask(lead, (theirs, own) -> book.moved().onAnswer(lead, theirs, own)));
+    /** Finds out whether a silent voter has moved, perhaps after a change of roster that this one has missed. */
+    void lookFor(Roster.Seat seat, boolean hasLeader) {
+        for (Voter lead : book.leadsTo(seat)) {
+            ask(lead, (theirs, own) -> {
+                book.moved().onAnswer(lead, theirs, own);
+                if (!hasLeader) {
+                    adoptIfDue(lead, theirs, false);
+                }
+            });
+        }
     }
 
     private interface AnswerHandler {

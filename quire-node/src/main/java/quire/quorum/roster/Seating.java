@@ -145,7 +145,7 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         silent.removeAll(status.logEndByVoter().keySet());
         book.moved().review(silent, hasLeader);
         links.reseat(voters());
-        silent.forEach(voter -> roster.seat(voter).ifPresent(follower::lookFor));
+        silent.forEach(voter -> roster.seat(voter).ifPresent(seat -> follower.lookFor(seat, hasLeader)));
         if (!hasLeader || book.node().controllers().stream().anyMatch(named -> !roster.has(named.id()))) {
             follower.askAround(roster);
         }
