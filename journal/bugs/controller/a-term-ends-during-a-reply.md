@@ -19,6 +19,6 @@ A later reply finds no leader's state.
 | Reply under Ratis's lock | A close doesn't take that lock, and can't be made to, since it waits for the updater. |
 | A setting | The permits are counted whatever their limit. |
 
-**Test.** `ReplyAtTheEndOfATermTest` holds the updater inside the reply, and then steps down or closes. Both cases gave CI's exception before the fix.
+**Test.** `EndOfTermTest` holds the updater inside the reply, and then steps down or closes. Both cases gave CI's exception before the fix.
 
 **Cost.** One uncontended lock for each command, on a voter that has led.

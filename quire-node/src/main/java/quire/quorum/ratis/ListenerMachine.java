@@ -55,6 +55,7 @@ final class ListenerMachine extends BaseStateMachine {
     private volatile Provenance provenance = Provenance.UNKNOWN;
     private volatile boolean diverged;
     private volatile boolean hasRosterEnded;
+    private volatile boolean hasStopped;
     private long bytesUntilSnapshot = MIN_BYTES_BETWEEN_SNAPSHOTS;
 
     ListenerMachine(SerialListener listener, Path directory, VoteGateDriver keeper, FailureListener trouble) {
@@ -242,6 +243,16 @@ final class ListenerMachine extends BaseStateMachine {
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
         LOG.info("Controller {} leads the quorum", leader);
+    }
+
+    /** A closing Ratis calls this once it has ended its role and applied what is committed, and before it closes its log. */
+    @Override
+    public void close() {
+        hasStopped = true;
+    }
+
+    boolean hasStopped() {
+        return hasStopped;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -45,7 +46,7 @@ import quire.quorum.transport.VoterLinks;
 /** One start of a voter: a Ratis server behind a gate that begins closed. */
 public final class VoterRun implements AutoCloseable {
 
-    private static final long CLOSE_POLL_NANOS = 10_000_000;
+    private static final long CLOSE_POLL_NANOS = 1_000_000;
 
     private final int nodeId;
     private final FailureListener trouble;
@@ -251,11 +252,24 @@ public final class VoterRun implements AutoCloseable {
         surveyors.values().forEach(VoterPoller::close);
         machine.endLeadership();
         inbound.close();
-        division.close();
-        while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
-            LockSupport.parkNanos(CLOSE_POLL_NANOS); // Ratis had begun closing it on another thread.
+        // Ratis closes without its lock, so a commit or a change of role could go on after the log had closed.
+        // The lock is held only for the first part, since the rest waits for threads that may need it.
+        synchronized (division) {
+            Thread.ofPlatform().daemon().name("quorum-close").start(division::close);
+            await(() -> machine.hasStopped() || isClosed());
         }
+        await(this::isClosed);
         server.close();
+    }
+
+    private boolean isClosed() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
+    }
+
+    private static void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            LockSupport.parkNanos(CLOSE_POLL_NANOS);
+        }
     }
 
     private final class Transport implements ServerFactory {
