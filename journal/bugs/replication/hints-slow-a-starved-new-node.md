@@ -34,4 +34,7 @@ Two campaigns ran side by side, on four cores each. The longest waits were 7.4 a
 **Tests.** `ControllerOutOfReachTest.aControllerThatLosesItsPeerPortIsFenced…`, `SendBacklogTest.theKernelIsAsked…`.
 
 **Three nodes keep the longer wait.** With the quick handover, `MisbehavingClientsTest` once saw the controller change under its hostile load. The logs were gone, so the cause is inferred: two busy engines were silent together for 0.8 s, while their voters ran.
-The quick handover now takes three silent nodes. No test makes that failure happen at will.
+The quick handover now takes three silent nodes. `BusyEnginesTest` shows the handover without that rule.
+
+Two later runs of `MisbehavingClientsTest` logged each engine's silence, and bear the guess out. One engine was silent for 0.5 s or more at 35 of the controller's ticks, and for 0.7 s at most. Both others were once silent
+together, for 0.7 and 0.5 s. That is close to the old 0.8 s, and far from the present 3 s. Ratis reported no pause and no late timer. The other suspect was `ElectionTimeout`, which only ever lengthens a timeout.
