@@ -200,14 +200,14 @@ public final class VoterRun implements AutoCloseable {
         if (!division.getInfo().isFollower() || own.logEnd().term() != term) {
             return;
         }
-        timeout.beginElection();
         RaftPeerId leader = division.getInfo().getLeaderId();
-        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+        var request = StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId((leader != null ? leader : division.getId()).toByteString())
                         .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisSettings.GROUP.toByteString())))
                 .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(term))
-                .build());
+                .build();
+        timeout.stand(() -> server.startLeaderElection(request));
     }
 
     public QuorumStatus status() {

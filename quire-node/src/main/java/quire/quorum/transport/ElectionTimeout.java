@@ -1,12 +1,16 @@
 package quire.quorum.transport;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.TimeDuration;
 import org.apache.ratis.util.Timestamp;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,8 @@ public final class ElectionTimeout {
     /** The candidate's mark of its term, and the voter's term, vote and mark. */
     private static final int FLUSHES_PER_VOTE = 4;
 
+    private static final long WATCH_MILLIS = 100;
+
     private RaftServer.@Nullable Division ratis;
     private long flushMillis;
     private boolean isElecting;
@@ -37,15 +43,34 @@ public final class ElectionTimeout {
     }
 
     /** The slow disk may be the other voter's alone. A vote that comes after the election says only that its voter was paused. */
-    synchronized void onVoteReceived(long millis) {
+    void onVoteReceived(long millis) {
+        lengthenFor(2 * millis / FLUSHES_PER_VOTE);
+    }
+
+    private synchronized void lengthenFor(long oneFlushMillis) {
         if (isElecting) {
-            flushMillis = Math.max(flushMillis, 2 * millis / FLUSHES_PER_VOTE);
+            flushMillis = Math.max(flushMillis, oneFlushMillis);
             beginElection();
         }
     }
 
+    /**
+     * Runs the step in which Ratis flushes this candidate's own vote. That may be the first sign of a slow disk. Ratis reads the timeout
+     * before the step returns, so another thread lengthens it meanwhile.
+     */
+    public void stand(CheckedRunnable<IOException> step) throws IOException {
+        beginElection();
+        Timestamp began = Timestamp.currentTime();
+        try (var watch = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("quorum-stand").factory())) {
+            var _ = watch.scheduleWithFixedDelay(
+                    () -> lengthenFor(began.elapsedTimeMs()), WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+            step.run();
+        }
+    }
+
     /** Before a vote that must be flushed is asked for, or given. */
-    public synchronized void beginElection() {
+    synchronized void beginElection() {
         isElecting = true;
         long extraMillis = Math.min(FLUSHES_PER_VOTE * flushMillis, LONGEST_EXTRA_MILLIS);
         if (extraMillis > MIN_MILLIS && ratis instanceof RaftServer.Division present) {

@@ -25,18 +25,21 @@ class SlowDisksTest {
     private static final int PARTITIONS = 12;
     private static final Duration FLUSH = Duration.ofMillis(1100);
 
+    /** If the dead node led none of the partitions, nine of the shorter flushes can just fit in ten seconds. */
+    private static final Duration SLOWER_FLUSH = Duration.ofMillis(1500);
+
     @Test
     void writesResumeWithinTwentySecondsOfTheActiveControllersDeath(@TempDir Path home) throws Exception {
-        assertWritesResumeWithin(20, home);
+        assertWritesResumeWithin(20, FLUSH, home);
     }
 
     @Test
     @ExpectedToFail(value = "The failover takes about twelve flushes in a row", withExceptions = TimeoutException.class)
     void writesResumeWithinTenSecondsOfTheActiveControllersDeath(@TempDir Path home) throws Exception {
-        assertWritesResumeWithin(10, home);
+        assertWritesResumeWithin(10, SLOWER_FLUSH, home);
     }
 
-    private static void assertWritesResumeWithin(int seconds, Path home) throws Exception {
+    private static void assertWritesResumeWithin(int seconds, Duration flush, Path home) throws Exception {
         assumeTrue(Equipment.available(false).contains(Equipment.FLUSH_HOOK), Equipment.FLUSH_HOOK.requirement);
         TestCluster cluster = TestCluster.ofNodes(3).javaOptions("-Xmx256m");
         try (var testbed = new Testbed(cluster, home, Set.of(Equipment.FLUSH_HOOK))) {
@@ -48,7 +51,7 @@ class SlowDisksTest {
                 writeToAll(producer).get();
                 NodeProcess controller = cluster.controllerLeader();
                 for (NodeProcess node : cluster.nodes()) {
-                    testbed.flushHook().delay(node, FLUSH);
+                    testbed.flushHook().delay(node, flush);
                 }
                 writeToAll(producer).get();
 
