@@ -32,6 +32,6 @@ Such a schedule takes about 3 to 5 s of a busy machine's core, several times a u
 
 **How many have run.** Seeds 10,000,001 to 10,002,400 ran after those fixes, spread over three commits. Only 10001768 and the following one failed. The rest of the first twenty thousand haven't run.
 
-**Open: seed 10002368.** A message that was acknowledged after a loss lay just before its partition's start. It committed at 48.60 s, under a new leader, and a trim took the whole partition at 48.81 s,
-in a quarter of a second in which the policy allowed deletion. `AfterLossWatch` notes what is due only among messages that are acknowledged by then, so a late acknowledgement would explain it.
-That wasn't confirmed, nor that the message was due.
+**Seed 10002368 was the checker's too.** A message that was acknowledged after a loss lay just before its partition's start. It was sent at 45.86 s, under a retention of 1.125 s, and trimmed at 48.81 s.
+The policy stopped allowing deletion at 48.83 s, and the deposed leader acknowledged the message at 49.10 s. `AfterLossWatch` noted what was due at a change of policy only among acknowledged messages.
+It now notes the unanswered ones too, by the same rule, and each excuses only itself. With that change alone, the same schedule passes.

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.HashSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ final class AfterLossWatch {
 
         /** By producer and epoch, the offset at which each sequence was acknowledged or read. */
         final Map<List<Long>, NavigableMap<Integer, Long>> sequences = new HashMap<>();
+
+        /** Those that retention might have taken before they were acknowledged, under a policy that may have changed since. */
+        final Set<Attempt> dueUnanswered = new HashSet<>();
 
         boolean wasCompacted;
         long mayStartAt;
@@ -96,10 +100,19 @@ final class AfterLossWatch {
         Promised promised = promisedOf(partition);
         promised.wasCompacted |= partition.topic().cleanup().compacts();
         promised.acknowledged.forEach((offset, attempt) -> {
-            if (partition.history.isExpired(attempt.stampedAt, -CLOCK_SLACK) || partition.history.sizeLimit() >= 0) {
+            if (isDue(attempt)) {
                 promised.mayStartAt = Math.max(promised.mayStartAt, offset + attempt.content.records());
             }
         });
+        cluster.invariants.attempts().stream()
+                .filter(attempt -> attempt.partition == partition && covers(attempt))
+                .filter(attempt -> attempt.acknowledgedOffset().isEmpty() && isDue(attempt))
+                .forEach(promised.dueUnanswered::add);
+    }
+
+    private static boolean isDue(Attempt attempt) {
+        PartitionHistory history = attempt.partition.history;
+        return history.isExpired(attempt.stampedAt, -CLOCK_SLACK) || history.sizeLimit() >= 0;
     }
 
     void checkRead(SimulatedPartition partition, List<byte[]> batches) {
@@ -170,6 +183,7 @@ final class AfterLossWatch {
                 boolean isRight = read.get(record.offset()) instanceof String text
                         ? text.equals(record.text())
                         : record.offset() < Math.min(start, promised.mayStartAt)
+                                || (record.offset() < start && promised.dueUnanswered.contains(attempt))
                                 || (promised.wasCompacted && mayBeCleanedAway(record, attempt));
                 if (!isRight) {
                     throw world.violation(
