@@ -1,20 +1,27 @@
 # Compaction took the jobs of a partition that was added while the workers were away
-<!-- index: Consumer groups and queues | An added partition isn't cleaned while it lacks a queue that the first has -->
+<!-- index: Consumer groups and queues | An added partition reserves a queue for each group that enrolled before it -->
 
 An independent test of the core lost 4 of 5 jobs that way, and none counted as expired.
 
 **Cause.** An added partition gets its queue at a worker's heartbeat, and cleaning spared only the queues that it had.
 
-**Fix.** Before it cleans an added partition, its leader asks the first partition's which groups are spared there, and waits if it lacks any. The question starts those queues' week, so an abandoned group holds nothing for good.
+**The first fix** had its leader ask the first partition's which groups had queues there, and wait if it lacked any. That had three faults.
 
-| option | why not |
+- It didn't see a group whose reset had left out the first partition, so that group still lost jobs.
+- It could only poll for the end of the wait. A review found that two of the simulator's checks had been relaxed for it: traffic at rest was excused after each question, and an added partition got 20 more minutes.
+- What went after the week counted nowhere.
+
+**Fix.** Every group now [enrols in the first partition](a-partial-reset-replayed-added-partitions.md), and one predicate says which partitions were added since, for starts and for cleaning.
+The leader appends a reserved row for each such group that has none. From then on the usual rules for a queue without a worker apply, with no traffic. Both checks are as strict as before.
+
+| option | verdict |
 |---|---|
 | The coordinator starts queues when a topic grows | Idle groups aren't loaded, and it would still race with the cleaner |
+| Ask every partition | Each pass would cost as many questions as the topic has partitions |
 | The leader starts the missing queue itself | That races with the group's deletion, and a later namesake would adopt the queue |
+| The leader reserves a row, which any start replaces | **Chosen.** A namesake starts where its own order says |
 
-**Cost.** One question for each pass over an added partition, which isn't cleaned while the first has no leader. After the week, what goes isn't counted, since there is no queue to count it.
-While it waits it asks ever more seldom, down to once in ten minutes. It needs cluster version 2.
+**Cost.** One question for each pass over an added partition, which isn't cleaned while the first has no leader. A reservation's week begins when it is made. One that slips past its group's deletion
+holds the partition's cleaning for that week, and is dropped at the next pass. It needs cluster version 2.
 
-**What stays.** A group that has had no worker, and whose reset left out the first partition, isn't seen. Asking every partition would cost each pass as many questions. `CompactedQueueTest.addedPartitionIsSparedFor…` is expected to fail.
-
-**Test.** `CompactedQueueTest.partitionThatIsAdded…`.
+**Tests.** `CompactedQueueTest.addedPartition…`, `partitionThatIsAdded…` and `reservationThatADeletion…`, and `QueueStartsModelTest`.

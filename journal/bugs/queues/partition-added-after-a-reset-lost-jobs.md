@@ -10,7 +10,6 @@ An independent test of the core reset a new group, added partitions, wrote jobs,
 **What failed.** The first fix had a reset also start, by the group's setting, the added partitions that it left out, so that any missing later were surely younger than the group. An independent test of that
 set `earliest` only after the reset, and lost their jobs. So it was undone.
 
-**What stays.** If a new group's reset leaves out partitions that were added before it, they too are read from their beginnings, which is the lesser harm. Telling them apart needs the count at the reset, for which the
-library's record has no field. `ShareRequestsTest.partitionThatWasAddedBefore…` is expected to fail.
+**What it broke.** Partitions that were added before a new group's reset, and left out of it, were read from their beginnings too. [Enrolment](a-partial-reset-replayed-added-partitions.md) has replaced this fix.
 
 **Test.** `ShareRequestsTest.partitionThatIsAddedBetween…`.

@@ -8,7 +8,6 @@ import quire.feature.queues.QueueOrder;
 /** Where a new share group starts, as {@code share.auto.offset.reset} says. */
 public record QueueStart(QueueOrder.Verb verb, long argument) {
     public static final String DEFAULT = "latest";
-    public static final QueueStart EARLIEST = new QueueStart(QueueOrder.Verb.START, 0);
 
     private static final String BY_DURATION = "by_duration:";
 
@@ -16,7 +15,7 @@ public record QueueStart(QueueOrder.Verb verb, long argument) {
     public static Optional<QueueStart> parse(String setting, long nowMillis) {
         if (!setting.startsWith(BY_DURATION)) {
             return switch (setting) {
-                case "earliest" -> Optional.of(EARLIEST);
+                case "earliest" -> Optional.of(new QueueStart(QueueOrder.Verb.START, 0));
                 case "latest" -> Optional.of(new QueueStart(QueueOrder.Verb.START, QueueOrder.LATEST));
                 default -> Optional.empty();
             };

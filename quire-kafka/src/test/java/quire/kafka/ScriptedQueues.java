@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -29,6 +30,8 @@ public final class ScriptedQueues implements QueueDesk {
 
     /** Orders are answered once this completes. */
     public volatile CompletableFuture<Void> leaders = completedFuture(null);
+
+    private final Map<Map.Entry<String, Long>, Integer> enrolments = new ConcurrentHashMap<>();
 
     @Override
     public void attach(QueueHost host) {}
@@ -57,6 +60,10 @@ public final class ScriptedQueues implements QueueDesk {
 
     @Override
     public CompletableFuture<Map<Long, QueueStatus>> order(String group, long ticket, List<QueueOrder> given) {
+        if (!given.isEmpty() && given.getFirst().verb() == QueueOrder.Verb.ENROL) {
+            return completedFuture(
+                    given.stream().collect(Collectors.toMap(QueueOrder::partitionId, order -> enrol(group, order))));
+        }
         orders.addAll(given);
         tickets.add(ticket);
         return leaders.thenApply(_ -> given.stream()
@@ -67,5 +74,10 @@ public final class ScriptedQueues implements QueueDesk {
                                 dropsTimeOut && order.verb() == QueueOrder.Verb.DROP
                                         ? QueueResult.UNAVAILABLE
                                         : resultOfOrders))));
+    }
+
+    private QueueStatus enrol(String group, QueueOrder order) {
+        int count = enrolments.computeIfAbsent(Map.entry(group, order.partitionId()), _ -> (int) order.argument());
+        return QueueStatus.enrolled(order.partitionId(), count);
     }
 }

@@ -21,7 +21,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -224,16 +225,16 @@ class ShareRequestsTest {
         });
     }
 
-    @Test
-    void partitionThatIsAddedAfterTheFirstWorkerIsReadFromItsBeginning() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void partitionThatIsAddedAfterTheFirstWorkerIsReadFromItsBeginning(int clusterVersion) {
+        node.broker.change(new Change.FinaliseVersion(clusterVersion));
         checkStartOfAddedPartition(true);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing records how many partitions the topic had at the reset",
-            withExceptions = AssertionError.class)
     void partitionThatWasAddedBeforeAResetLeftItOutStartsWhereTheSettingSays() {
+        node.broker.change(new Change.FinaliseVersion(2));
         checkStartOfAddedPartition(false);
     }
 
@@ -257,8 +258,10 @@ class ShareRequestsTest {
                         grown.partitionId(1), QueueOrder.Verb.START, hadWorkers ? 0 : QueueOrder.LATEST));
     }
 
-    @Test
-    void partitionThatIsAddedBetweenAResetAndTheFirstWorkerIsReadFromItsBeginning() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void partitionThatIsAddedBetweenAResetAndTheFirstWorkerIsReadFromItsBeginning(int clusterVersion) {
+        node.broker.change(new Change.FinaliseVersion(clusterVersion));
         SecureServer.commit(client, "acme.first", jobs);
         ask(ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.jobs", id));
         Topic grown = jobs.withJournals(new int[2]).numberedFrom(1, 1000);

@@ -90,11 +90,6 @@ final class CompactionWorkload implements Workload {
 
     /** The workers have gone, and whatever they have left is spared until their queues count as abandoned. */
     private Duration timeForQueuesOf(SimulatedPartition partition) {
-        // An added partition also waits for the first one's queues, and asks ever less often.
-        if (partition.topic().indexOf(partition.id()) >= partition.topic().firstPartitionCount()
-                && firstJobOf(cluster.partition(partition.topic().partitionId(0))) < Long.MAX_VALUE) {
-            return QUEUE_PATIENCE.multipliedBy(2);
-        }
         return firstJobOf(partition) < partition.history.nextOffset() ? QUEUE_PATIENCE : Duration.ZERO;
     }
 

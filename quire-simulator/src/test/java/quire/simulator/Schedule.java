@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.feature.queues.QueueMessage;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
@@ -286,14 +285,6 @@ final class Schedule {
         world.after(usage.untilNextHour(), excuseAMoment);
         cluster.moveWatch.listen(move -> {
             if (isOfKind(move.from(), JournalKind.HOT) && isOfKind(move.to(), JournalKind.QUIET)) {
-                excuseAMoment.run();
-            }
-        });
-        // And an added partition's cleaner now and then asks after the first one's queues. Once they are abandoned, it
-        // cleans.
-        cluster.network().meter((envelope, _) -> {
-            if (envelope.message() instanceof QueueMessage.ListGroups) {
-                deadline[0] = Math.max(deadline[0], world.now() + 30 * World.SECOND);
                 excuseAMoment.run();
             }
         });

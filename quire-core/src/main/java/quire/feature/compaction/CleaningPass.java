@@ -111,7 +111,7 @@ final class CleaningPass {
         return latest.hasOverflowed();
     }
 
-    /** It may take a week for a queue to come, and each look costs another journal a round. So the rests grow with the wait. */
+    /** A queue may lack room for a week, and each look costs another journal a round. So the rests grow with the wait. */
     long restForQueuesMillis() {
         return lacksAQueue ? Math.clamp((before.nowMillis() - before.oldestDirtyMillis()) / 2, 0, MAX_REST_MILLIS) : 0;
     }
@@ -162,9 +162,9 @@ final class CleaningPass {
     }
 
     private CompletableFuture<Boolean> cleanIfQueuesAreKnown(PieceSnapshot.Cleanable cleanable) {
-        return jobs.checkRoster(node, topic).thenCompose(roster -> {
-            lacksAQueue = roster == QueuedJobs.Roster.LACKS_A_QUEUE;
-            return roster == QueuedJobs.Roster.COMPLETE ? clean(cleanable) : WatchedFuture.completedFuture(false);
+        return QueueAttendance.completeRoster(node, topic, route, jobs.groups()).thenCompose(roster -> {
+            lacksAQueue = roster == QueueAttendance.Roster.NO_ROOM;
+            return roster == QueueAttendance.Roster.COMPLETE ? clean(cleanable) : WatchedFuture.completedFuture(false);
         });
     }
 

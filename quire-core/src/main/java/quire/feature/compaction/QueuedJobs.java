@@ -3,36 +3,25 @@ package quire.feature.compaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quire.feature.queues.QueueAttendance;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueRow;
+import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
 import quire.feature.queues.state.UnfinishedOffsets;
-import quire.model.PieceIds;
-import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.Topic;
 import quire.spi.JournalContext;
-import quire.spi.NodeContext;
 
 /** What a partition's queues had yet to finish at one moment. A pass spares that, unless the queue has long had no worker. */
 final class QueuedJobs {
     private static final int MAX_ABORTED_RUNS = 4096;
-
-    enum Roster {
-        COMPLETE,
-        LACKS_A_QUEUE,
-        UNKNOWN
-    }
 
     private static final class Queue {
         final QueueRow row;
@@ -94,6 +83,9 @@ final class QueuedJobs {
         this.journal = journal;
         this.pieceId = pieceId;
         for (QueueState state : journal.replica().state().machine(Queues.TYPE).of(pieceId)) {
+            if (state.stage() == QueueStage.ENROLLED) {
+                continue;
+            }
             QueueRow row = state.row();
             boolean isAbandoned = state.isAbandonedAt(journal.nowMillis());
             (isAbandoned ? abandoned : spared)
@@ -104,17 +96,8 @@ final class QueuedJobs {
         }
     }
 
-    /** Whether every group that will read the partition from its beginning has its queue here. Completes on the engine. */
-    CompletableFuture<Roster> checkRoster(NodeContext node, Topic topic) {
-        if (topic.indexOf(PieceIds.partitionOf(pieceId)) < topic.firstPartitionCount()
-                || !node.cluster().versions().allows(2)) {
-            return WatchedFuture.completedFuture(Roster.COMPLETE);
-        }
-        Set<String> here = all().map(queue -> queue.row.group()).collect(Collectors.toSet());
-        return QueueAttendance.groupsOfFirstPartition(node, topic)
-                .thenApply(answer -> answer.map(
-                                groups -> here.containsAll(groups) ? Roster.COMPLETE : Roster.LACKS_A_QUEUE)
-                        .orElse(Roster.UNKNOWN));
+    Set<String> groups() {
+        return all().map(queue -> queue.row.group()).collect(Collectors.toSet());
     }
 
     boolean spares(long offset) {

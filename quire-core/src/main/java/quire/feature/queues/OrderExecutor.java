@@ -49,6 +49,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
             case START -> start(route, order.argument(), false);
             case START_AT_TIME -> startAtTime(topic, route, order.argument());
             case RESET -> start(route, order.argument(), true);
+            case ENROL -> enrol(route, (int) order.argument());
             case DROP -> append(route, () -> List.of(new QueueEntry.DropQueue(route.pieceId(), group, ticket)));
         };
     }
@@ -74,7 +75,8 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
                 queue.dying().count(),
                 state.totals(),
                 0,
-                active == null ? queue.failures() : active.problem());
+                active == null ? queue.failures() : active.problem(),
+                0);
     }
 
     private CompletableFuture<QueueStatus> withAge(Topic topic, Route route, QueueStatus status) {
@@ -105,9 +107,28 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
     }
 
     private CompletableFuture<QueueStatus> start(Route route, long offset, boolean resets) {
+        return appendRow(route, new QueueEntry.StartQueue(route.pieceId(), group, ticket, offset, resets));
+    }
+
+    private CompletableFuture<QueueStatus> enrol(Route route, int partitions) {
+        return appendRow(route, new QueueEntry.Enrol(route.pieceId(), group, ticket, partitions))
+                .thenApply(status -> {
+                    if (status.result() != QueueResult.OK) {
+                        return status;
+                    }
+                    return led.committed().findAtAnyStage(route.pieceId(), group) instanceof QueueState row
+                            ? QueueStatus.enrolled(route.partitionId(), row.enrolledPartitions())
+                            : QueueStatus.bare(route.partitionId(), QueueResult.UNAVAILABLE);
+                });
+    }
+
+    /** For an entry that gives the group a row if it has none, which needs room. */
+    CompletableFuture<QueueStatus> appendRow(Route route, QueueEntry entry) {
         long pieceId = route.pieceId();
         String tenant = Topic.tenantOf(group);
-        long bytes = led.committed().find(pieceId, group) == null ? QueueState.weightOf(group, 0, Delays.NONE, 0) : 0;
+        long bytes = led.committed().findAtAnyStage(pieceId, group) == null
+                ? QueueState.weightOf(group, 0, Delays.NONE, 0)
+                : 0;
         if (bytes > 0
                 && (bytes > led.budget.spareBytes(tenant)
                         || (led.piece(pieceId) == null
@@ -115,14 +136,13 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
                         || led.committed().of(pieceId).size() >= QueueBudget.MAX_GROUPS_PER_PARTITION)) {
             return completedFuture(QueueStatus.bare(route.partitionId(), QueueResult.TOO_MANY));
         }
-        var start = new QueueEntry.StartQueue(pieceId, group, ticket, offset, resets);
         led.budget.add(tenant, bytes);
         // A row goes when its piece does, so a partition that has never been written is opened for it.
         return append(
                         route,
                         () -> led.piece(pieceId) == null
-                                ? List.of(new Payload.OpenPartitions(List.of(pieceId)), start)
-                                : List.of(start))
+                                ? List.of(new Payload.OpenPartitions(List.of(pieceId)), entry)
+                                : List.of(entry))
                 .whenComplete((_, _) -> led.budget.add(tenant, -bytes));
     }
 

@@ -1,9 +1,11 @@
 package quire.feature.queues;
 
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.QueueEntry;
+import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
 import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
@@ -13,28 +15,83 @@ import quire.model.metadata.Topic;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
-/** Lets compaction start the clock of the queues that have no worker. A worker's arrival stops it again. */
+/**
+ * What compaction does about groups that have no worker: it starts their queues' clocks, which a worker's arrival stops again, and it reserves
+ * the queues that they lack in added partitions.
+ */
 public final class QueueAttendance {
     private static final PeerCalls.Patience PATIENCE = PeerCalls.Patience.once(500);
+
+    /** Whether a partition has a row for every group that will read it from its beginning. */
+    public enum Roster {
+        COMPLETE,
+        NO_ROOM,
+        /** It has only now got one, or nobody has answered. */
+        UNSETTLED
+    }
 
     private QueueAttendance() {}
 
     /**
-     * The groups whose queues are still spared in a topic's first partition, or empty if that isn't known just now. They will read any added partition from
-     * its beginning, but get a queue there only when a worker comes. Only from cluster version 2 on.
+     * Reserves the queues that are missing. Only on the leader, and it completes on the engine.
+     *
+     * @param known the groups whose rows the caller has seen
      */
-    public static CompletableFuture<Optional<List<String>>> groupsOfFirstPartition(NodeContext node, Topic topic) {
-        Route first = node.cluster().catalog().routeOf(topic, 0);
-        int leader = node.cluster().topology().leaderOf(first.journal());
-        return leader == JournalRow.NOBODY
-                ? WatchedFuture.completedFuture(Optional.empty())
-                : node.calls()
-                        .ask(
-                                () -> leader,
-                                id -> new QueueMessage.ListGroups(first.journal(), id, first.partitionId()),
-                                QueueMessage.GroupsListed.class,
-                                PATIENCE)
-                        .thenApply(reply -> reply.map(QueueMessage.GroupsListed::groups));
+    public static CompletableFuture<Roster> completeRoster(
+            NodeContext node, Topic topic, Route route, Set<String> known) {
+        if (!QueueStarts.isAddedSince(0, topic, route.partitionId())
+                || !node.cluster().versions().allows(2)) {
+            return WatchedFuture.completedFuture(Roster.COMPLETE);
+        }
+        int firstJournal = node.cluster().catalog().routeOf(topic, 0).journal();
+        int leader = node.cluster().topology().leaderOf(firstJournal);
+        if (leader == JournalRow.NOBODY) {
+            return WatchedFuture.completedFuture(Roster.UNSETTLED);
+        }
+        return node.calls()
+                .ask(
+                        () -> leader,
+                        id -> new QueueMessage.ListGroups(firstJournal, id, route.partitionId()),
+                        QueueMessage.GroupsListed.class,
+                        PATIENCE)
+                .thenCompose(reply ->
+                        reply.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)
+                                ? adopt(led, route, reply.get(), known)
+                                : WatchedFuture.completedFuture(Roster.UNSETTLED));
+    }
+
+    private static CompletableFuture<Roster> adopt(
+            LedQueues led, Route route, QueueMessage.GroupsListed listed, Set<String> known) {
+        long pieceId = route.pieceId();
+        for (QueueState queue : led.committed().of(pieceId)) {
+            // Its group's deletion has overtaken it.
+            if (queue.stage() == QueueStage.RESERVED
+                    && queue.isAbandonedAt(led.nowMillis())
+                    && !listed.groups().contains(queue.group())) {
+                led.log()
+                        .appendControl(
+                                new QueueEntry.DropQueue(pieceId, queue.group(), QueueEntry.TICKET_FOR_RESERVED));
+            }
+        }
+        CompletableFuture<Roster> roster = WatchedFuture.completedFuture(Roster.COMPLETE);
+        for (String group : listed.groups()) {
+            if (!known.contains(group)) {
+                roster = roster.thenCombine(
+                        reserve(led, route, group, listed.abandoned().contains(group)),
+                        (soFar, next) -> soFar == Roster.COMPLETE ? next : soFar);
+            }
+        }
+        return roster;
+    }
+
+    /** An abandoned group's row only counts what is removed, so it holds nothing up for want of room. */
+    private static CompletableFuture<Roster> reserve(LedQueues led, Route route, String group, boolean isAbandoned) {
+        long patienceMillis = isAbandoned ? 1 : led.node.context.cleanerHost().queuePatienceMillis();
+        return new OrderExecutor(led, group, QueueEntry.TICKET_FOR_RESERVED)
+                .appendRow(route, new QueueEntry.ReserveQueue(route.pieceId(), group, led.nowMillis() + patienceMillis))
+                .thenApply(status -> status.result() != QueueResult.TOO_MANY
+                        ? Roster.UNSETTLED
+                        : isAbandoned ? Roster.COMPLETE : Roster.NO_ROOM);
     }
 
     /** The question starts their clocks too, since this partition may never be cleaned. */
@@ -45,27 +102,43 @@ public final class QueueAttendance {
                 .thenAcceptAsync(
                         leads -> {
                             if (leads
-                                    && led.node.catalog().routeOf(question.partitionId()) instanceof Route route
-                                    && led.serves(route)) {
-                                noteUnattended(
-                                        node,
-                                        route.journal(),
-                                        route.pieceId(),
-                                        node.cleanerHost().queuePatienceMillis());
-                                List<String> groups = led.committed().of(route.pieceId()).stream()
-                                        .filter(queue -> !queue.isAbandonedAt(led.nowMillis()))
-                                        .map(QueueState::group)
-                                        .toList();
-                                node.network().send(from.node(), new QueueMessage.GroupsListed(question.id(), groups));
+                                    && led.node.catalog().topicOfPartition(question.partitionId())
+                                            instanceof Topic topic) {
+                                Route first = led.node.catalog().routeOf(topic, 0);
+                                if (led.serves(first)) {
+                                    noteUnattended(
+                                            node,
+                                            first.journal(),
+                                            first.pieceId(),
+                                            node.cleanerHost().queuePatienceMillis());
+                                    node.network().send(from.node(), list(led, topic, first, question));
+                                }
                             }
                         },
                         node.engine());
     }
 
+    private static QueueMessage.GroupsListed list(
+            LedQueues led, Topic topic, Route first, QueueMessage.ListGroups question) {
+        List<QueueState> rows = led.committed().of(first.pieceId()).stream()
+                .filter(row -> QueueStarts.isAddedSince(row.enrolledPartitions(), topic, question.partitionId()))
+                .toList();
+        return new QueueMessage.GroupsListed(
+                question.id(),
+                rows.stream().map(QueueState::group).toList(),
+                rows.stream()
+                        .filter(row -> row.isAbandonedAt(led.nowMillis()))
+                        .map(QueueState::group)
+                        .toList());
+    }
+
+    private static @Nullable LedQueues ledOf(NodeContext node, int journal) {
+        return node.part(journal, JournalQueues.class) instanceof JournalQueues part ? part.led() : null;
+    }
+
     /** Only on the leader, and from cluster version 2 on. */
     public static void noteUnattended(NodeContext node, int journal, long pieceId, long patienceMillis) {
-        if (node.part(journal, JournalQueues.class) instanceof JournalQueues part
-                && part.led() instanceof LedQueues led) {
+        if (ledOf(node, journal) instanceof LedQueues led) {
             for (QueueState queue : led.committed().of(pieceId)) {
                 if (!queue.isUnattended()
                         && !(led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.hasWorkers())) {

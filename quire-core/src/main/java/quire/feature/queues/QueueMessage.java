@@ -48,12 +48,13 @@ public sealed interface QueueMessage extends Message {
     @Since(2)
     record ReleaseWorker(String worker) implements QueueMessage {}
 
-    /** See {@link QueueAttendance#groupsOfFirstPartition}. */
+    /** To the journal of a topic's first partition: which groups does this added partition belong to from its beginning? */
     @Since(2)
     record ListGroups(int journal, long id, long partitionId) implements QueueMessage, JournalMessage {}
 
+    /** @param abandoned those of them that have long had no worker */
     @Since(2)
-    record GroupsListed(long id, List<String> groups) implements QueueMessage, PeerReply {}
+    record GroupsListed(long id, List<String> groups, List<String> abandoned) implements QueueMessage, PeerReply {}
 
     MessageFamily<QueueMessage> FAMILY = new MessageFamily<>(QueueMessage.class, 208, 223)
             .add(
@@ -103,6 +104,8 @@ public sealed interface QueueMessage extends Message {
             .add(
                     216,
                     GroupsListed.class,
-                    (m, out) -> out.int64(m.id()).list(m.groups(), (group, each) -> each.string(group)),
-                    in -> new GroupsListed(in.int64(), in.list(ByteReader::string)));
+                    (m, out) -> out.int64(m.id())
+                            .list(m.groups(), (group, each) -> each.string(group))
+                            .list(m.abandoned(), (group, each) -> each.string(group)),
+                    in -> new GroupsListed(in.int64(), in.list(ByteReader::string), in.list(ByteReader::string)));
 }

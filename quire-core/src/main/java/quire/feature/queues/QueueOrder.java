@@ -19,7 +19,9 @@ public record QueueOrder(long partitionId, QueueOrder.Verb verb, long argument) 
         START_AT_TIME(3),
         /** At the offset in the argument, forgetting all that went before. */
         RESET(4),
-        DROP(5);
+        DROP(5),
+        /** In a topic's first partition, with its count of partitions. See {@link QueueStarts}. Only from cluster version 2 on. */
+        ENROL(6);
 
         private final int code;
 

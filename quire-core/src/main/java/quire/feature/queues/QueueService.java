@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Acknowledgement;
+import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
 import quire.model.OffsetGaps;
 import quire.model.WatchedFuture;
@@ -63,8 +64,8 @@ public final class QueueService implements QueueDesk {
                     List<Map.Entry<String, QueueStatus>> queues = new ArrayList<>();
                     for (Route route : routes) {
                         if (ledQueuesOf(route) instanceof LedQueues led && led.serves(route)) {
-                            led.committed()
-                                    .of(route.pieceId())
+                            led.committed().of(route.pieceId()).stream()
+                                    .filter(queue -> queue.stage() == QueueStage.STARTED)
                                     .forEach(queue -> queues.add(Map.entry(
                                             queue.group(), new OrderExecutor(led, queue.group(), 0).describe(route))));
                         }

@@ -3,6 +3,7 @@ package quire.feature.queues;
 import quire.feature.queues.state.Totals;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 
 /**
  * What its leader says of one queue. All but the result is 0 unless that is OK and the queue was to be described.
@@ -13,6 +14,7 @@ import quire.model.codec.ByteWriter;
  * @param dying wait for their dead letters to be written
  * @param oldestTimestamp that of the batch with the oldest unfinished message, or 0
  * @param problem why it is held up, or empty
+ * @param enrolledPartitions the count that is on record, in answer to an enrolment
  */
 public record QueueStatus(
         long partitionId,
@@ -24,9 +26,14 @@ public record QueueStatus(
         long dying,
         Totals totals,
         long oldestTimestamp,
-        String problem) {
+        String problem,
+        @Since(2) int enrolledPartitions) {
     public static QueueStatus bare(long partitionId, QueueResult result) {
-        return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "");
+        return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0);
+    }
+
+    public static QueueStatus enrolled(long partitionId, int partitions) {
+        return new QueueStatus(partitionId, QueueResult.OK, 0, 0, 0, 0, 0, Totals.NONE, 0, "", partitions);
     }
 
     public long unfinished() {
@@ -35,7 +42,17 @@ public record QueueStatus(
 
     QueueStatus withOldest(long timestamp) {
         return new QueueStatus(
-                partitionId, result, startOffset, waiting, inFlight, delayed, dying, totals, timestamp, problem);
+                partitionId,
+                result,
+                startOffset,
+                waiting,
+                inFlight,
+                delayed,
+                dying,
+                totals,
+                timestamp,
+                problem,
+                enrolledPartitions);
     }
 
     public void write(ByteWriter out) {
@@ -48,7 +65,8 @@ public record QueueStatus(
                 .int64(dying)
                 .struct(totals, Totals::write)
                 .int64(oldestTimestamp)
-                .string(problem);
+                .string(problem)
+                .int32(enrolledPartitions);
     }
 
     public static QueueStatus read(ByteReader in) {
@@ -62,6 +80,7 @@ public record QueueStatus(
                 in.int64(),
                 in.struct(Totals::read),
                 in.int64(),
-                in.string());
+                in.string(),
+                in.int32());
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 import org.apache.kafka.server.share.persister.PartitionIdData;
@@ -39,8 +41,10 @@ import quire.feature.queues.QueueBudget;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
+import quire.feature.queues.QueueStarts;
 import quire.feature.queues.QueueStatus;
 import quire.kafka.Caller;
+import quire.kafka.QueueStart;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.model.WatchedFuture;
@@ -114,9 +118,8 @@ public final class ShareGroupTurn {
                     }
                 })
                 .thenCompose(result -> result.getValue()
-                        .map(wanted -> endingStart(start(
-                                        wanted.groupTopicPartitionData().topicsData(),
-                                        new QueueStarts(catalog, groupId, started)))
+                        .map(wanted -> endingStart(
+                                        start(wanted.groupTopicPartitionData().topicsData(), started))
                                 .thenApply(_ -> result.getKey()))
                         .orElseGet(() -> completedFuture(result.getKey())));
     }
@@ -126,25 +129,43 @@ public final class ShareGroupTurn {
     }
 
     /** It syncs first, since the group's settings were often made just before, through another node. The next heartbeat repeats what fails. */
-    private CompletableFuture<Void> start(List<TopicData<PartitionStateData>> topics, QueueStarts starts) {
+    private CompletableFuture<Void> start(List<TopicData<PartitionStateData>> topics, Map<Uuid, Set<Integer>> started) {
         return broker.sync()
                 .thenComposeAsync(
                         isCurrent -> isCurrent
-                                ? order(topics, (topic, partition) -> starts.startOf(topic, partition.partition()))
+                                ? startBySetting(topics, started)
                                 : completedFuture(Map.<Long, QueueStatus>of()),
-                        library.scheduler().laneOf(Topic.tenantOf(groupId)))
+                        lane())
                 .thenCompose(statuses -> recordStarts(topics, statuses).thenRun(() -> {
                     // The error ends a worker, which one added partition must not do to the others.
                     if (topics.stream()
-                            .anyMatch(topic -> !starts.hasStarted(topic.topicId())
+                            .anyMatch(topic -> !hasStarted(topic, started)
                                     && errorOf(topic, statuses) == Errors.POLICY_VIOLATION)) {
                         throw Errors.GROUP_MAX_SIZE_REACHED.exception(TOO_MANY);
                     }
                 }));
     }
 
+    private CompletableFuture<Map<Long, QueueStatus>> startBySetting(
+            List<TopicData<PartitionStateData>> topics, Map<Uuid, Set<Integer>> started) {
+        String setting = catalog.groups()
+                .of(groupId)
+                .values()
+                .getOrDefault(GroupConfig.SHARE_AUTO_OFFSET_RESET_CONFIG, QueueStart.DEFAULT);
+        QueueStart start = QueueStart.parse(setting, System.currentTimeMillis()).orElseThrow();
+        return order(topics, started, (partitionId, _) -> start.orderFor(partitionId));
+    }
+
+    private static boolean hasStarted(TopicData<?> topic, Map<Uuid, Set<Integer>> started) {
+        return !started.getOrDefault(topic.topicId(), Set.of()).isEmpty();
+    }
+
+    private Executor lane() {
+        return library.scheduler().laneOf(Topic.tenantOf(groupId));
+    }
+
     /**
-     * A topic's partitions count as started only if all are, or the rest would later be taken for added ones. Some may have queues all the
+     * A topic's partitions count as started only if all are, or at cluster version 1 the rest would be taken for added ones. Some may have queues all the
      * same, so the topic itself is recorded, for a deletion to find.
      */
     private CompletableFuture<Void> recordStarts(
@@ -173,29 +194,38 @@ public final class ShareGroupTurn {
     }
 
     private CompletableFuture<AlterShareGroupOffsetsResponseData> reset(AlterShareGroupOffsetsRequestData request) {
-        return write(state -> state.alterShareGroupOffsets(groupId, request)).thenCompose(result -> {
-            List<TopicData<PartitionStateData>> topics =
-                    result.getValue().groupTopicPartitionData().topicsData();
-            return order(
-                            topics,
-                            (topic, partition) -> new QueueOrder(
-                                    topic.partitionId(partition.partition()),
-                                    QueueOrder.Verb.RESET,
-                                    partition.startOffset()))
-                    .thenCompose(statuses -> recordStarts(topics, statuses).thenApply(_ -> {
-                        for (var topic : result.getKey().responses()) {
-                            topic.partitions().stream()
-                                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
-                                    .forEach(partition -> {
-                                        Errors error = errorOf(topic.topicId(), partition.partitionIndex(), statuses);
-                                        partition
-                                                .setErrorCode(error.code())
-                                                .setErrorMessage(error == Errors.POLICY_VIOLATION ? TOO_MANY : null);
-                                    });
-                        }
-                        return result.getKey();
-                    }));
-        });
+        Map<Uuid, Set<Integer>> started = new HashMap<>();
+        return write(state -> {
+                    var result = state.alterShareGroupOffsets(groupId, request);
+                    started.putAll(state.initializedShareGroupPartitions(groupId));
+                    return result;
+                })
+                .thenCompose(result -> {
+                    List<TopicData<PartitionStateData>> topics =
+                            result.getValue().groupTopicPartitionData().topicsData();
+                    return order(
+                                    topics,
+                                    started,
+                                    (partitionId, offset) -> new QueueOrder(partitionId, QueueOrder.Verb.RESET, offset))
+                            .thenCompose(statuses -> recordStarts(topics, statuses)
+                                    .thenApply(_ -> {
+                                        for (var topic : result.getKey().responses()) {
+                                            topic.partitions().stream()
+                                                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
+                                                    .forEach(partition -> {
+                                                        Errors error = errorOf(
+                                                                topic.topicId(), partition.partitionIndex(), statuses);
+                                                        partition
+                                                                .setErrorCode(error.code())
+                                                                .setErrorMessage(
+                                                                        error == Errors.POLICY_VIOLATION
+                                                                                ? TOO_MANY
+                                                                                : null);
+                                                    });
+                                        }
+                                        return result.getKey();
+                                    }));
+                });
     }
 
     public CompletableFuture<DeleteShareGroupOffsetsResponseData> deleteOffsets(
@@ -289,19 +319,24 @@ public final class ShareGroupTurn {
                 : completedFuture(Map.of());
     }
 
-    private interface Wording<P> {
-        QueueOrder orderFor(Topic topic, P partition);
+    private interface Wording {
+        QueueOrder orderFor(long partitionId, long requestedOffset);
     }
 
-    private <P extends PartitionIdData> CompletableFuture<Map<Long, QueueStatus>> order(
-            List<TopicData<P>> topics, Wording<P> wording) {
-        List<QueueOrder> orders = new ArrayList<>();
-        for (TopicData<P> each : topics) {
+    private CompletableFuture<Map<Long, QueueStatus>> order(
+            List<TopicData<PartitionStateData>> topics, Map<Uuid, Set<Integer>> started, Wording wording) {
+        List<QueueStarts.InTopic> wanted = new ArrayList<>();
+        for (TopicData<PartitionStateData> each : topics) {
             if (TopicIds.find(catalog, null, each.topicId()) instanceof Topic topic) {
-                each.partitions().forEach(partition -> orders.add(wording.orderFor(topic, partition)));
+                List<QueueOrder> orders = each.partitions().stream()
+                        .map(partition ->
+                                wording.orderFor(topic.partitionId(partition.partition()), partition.startOffset()))
+                        .toList();
+                wanted.add(new QueueStarts.InTopic(topic, hasStarted(each, started), orders));
             }
         }
-        return broker.service(QueueDesk.class).order(groupId, ticket, orders);
+        return new QueueStarts(broker.service(QueueDesk.class), broker.cluster().versions(), lane(), groupId, ticket)
+                .carryOut(wanted);
     }
 
     private Errors errorOf(TopicData<PartitionStateData> topic, Map<Long, QueueStatus> statuses) {

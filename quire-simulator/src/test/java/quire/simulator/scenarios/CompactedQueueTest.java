@@ -15,12 +15,12 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
+import quire.feature.queues.QueueStarts;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -100,11 +100,7 @@ class CompactedQueueTest {
         void partitionThatIsAddedWhileAQueueHasNoWorkerIsSparedAsLongAsTheOthers() {
             order(QueueOrder.Verb.START);
             compactPromptly();
-            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), 2));
-            SimulatedPartition added = cluster.partitions().stream()
-                    .filter(each -> each.id() == orders.topic().partitionId(1))
-                    .findAny()
-                    .orElseThrow();
+            SimulatedPartition added = addPartition();
             Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
 
             cluster.runFor(ofSeconds(10));
@@ -120,23 +116,66 @@ class CompactedQueueTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "Only the first partition is asked for its groups",
-                withExceptions = AssertionError.class)
         void addedPartitionIsSparedForAGroupThatHasNoQueueInTheFirst() {
             compactPromptly();
-            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), 3));
-            List<SimulatedPartition> all = cluster.partitions().stream()
-                    .filter(each -> each.topic().number() == orders.topic().number())
-                    .toList();
-            cluster.runFor(ofSeconds(1));
-            cluster.await(desk().order(
-                            "acme.workers", 1, List.of(new QueueOrder(all.get(1).id(), QueueOrder.Verb.START, 0))));
-            Stream.of("a=1", "a=2").forEach(text -> all.get(2).produce(text).awaitAcknowledged());
+            var reset = new QueueOrder(addPartition().id(), QueueOrder.Verb.RESET, 0);
+            var starts = new QueueStarts(
+                    desk(), orders.leader().broker().cluster().versions(), Runnable::run, "acme.workers", 1);
+            cluster.await(starts.carryOut(List.of(new QueueStarts.InTopic(orders.topic(), false, List.of(reset)))));
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+            write("a=1", "a=2");
 
+            assertThat(readAfter(ofSeconds(10))).containsExactly("a=2");
+            assertThat(added.readRecords()).hasSize(2);
+            assertThat(order(QueueOrder.Verb.DESCRIBE).result()).isEqualTo(QueueResult.NO_QUEUE);
+        }
+
+        @Test
+        void addedPartitionAsksOnceWhileItWaitsAndCountsWhatItsAbsentGroupLoses() {
+            order(QueueOrder.Verb.START);
+            compactPromptly();
+            SimulatedPartition added = addPartition();
+            var questions = new AtomicInteger();
+            cluster.network()
+                    .hold(sent -> sent.message() instanceof QueueMessage.ListGroups && questions.incrementAndGet() < 0);
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofMinutes(9));
+            assertThat(questions).hasValue(1);
+            cluster.runFor(ofSeconds(70));
+
+            assertThat(added.readRecords()).hasSize(1);
+            order(added, QueueOrder.Verb.START);
+            assertThat(order(added, QueueOrder.Verb.DESCRIBE).totals().expired())
+                    .isOne();
+        }
+
+        @Test
+        void reservationThatADeletionOvertakesGivesANamesakeNothing() {
+            order(QueueOrder.Verb.START);
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+            order(added, QueueOrder.Verb.DROP);
+            compactPromptly();
             cluster.runFor(ofSeconds(10));
+            order(QueueOrder.Verb.DROP);
+            assertThat(added.readRecords()).hasSize(2);
 
-            assertThat(all.get(2).readRecords()).hasSize(2);
+            var atEnd = new QueueOrder(added.id(), QueueOrder.Verb.START, QueueOrder.LATEST);
+            cluster.await(desk().order("acme.workers", cluster.elapsed().toMillis(), List.of(atEnd)));
+
+            assertThat(order(added, QueueOrder.Verb.DESCRIBE).startOffset()).isEqualTo(2);
+        }
+
+        private SimulatedPartition addPartition() {
+            int index = orders.topic().partitionCount();
+            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), index + 1));
+            cluster.runFor(ofSeconds(1));
+            return cluster.partitions().stream()
+                    .filter(each -> each.id() == orders.topic().partitionId(index))
+                    .findAny()
+                    .orElseThrow();
         }
 
         private void configureGroup(String name, String value) {
@@ -275,10 +314,14 @@ class CompactedQueueTest {
         }
 
         QueueStatus order(QueueOrder.Verb verb) {
+            return order(orders, verb);
+        }
+
+        QueueStatus order(SimulatedPartition partition, QueueOrder.Verb verb) {
             long ticket = cluster.elapsed().toMillis();
-            var orderList = List.of(new QueueOrder(orders.id(), verb, 0));
+            var orderList = List.of(new QueueOrder(partition.id(), verb, 0));
             return requireNonNull(cluster.await(desk().order("acme.workers", ticket, orderList))
-                    .get(orders.id()));
+                    .get(partition.id()));
         }
 
         void take() {

@@ -19,10 +19,8 @@ import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Window;
-import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.QueueRow;
-import quire.feature.queues.state.Totals;
 import quire.model.OffsetGaps;
 
 /**
@@ -66,7 +64,7 @@ class SharePartitionComparisonTest {
             this.random = new Random(seed);
             this.kafkas = kafkas;
             this.quires = new Deliveries(
-                    new QueueRow("group", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()),
+                    QueueRow.started("group", 1, 0, List.of()),
                     QueueSettings.of(
                             Map.of(QueueSettings.BACKOFF_MS, "0", QueueSettings.MAX_DELIVERIES, "" + maxDeliveries)),
                     0);

@@ -12,6 +12,9 @@ import quire.model.entry.FeaturePayload;
  * that arrives late or twice can't undo acknowledgements.
  */
 public sealed interface QueueEntry extends FeaturePayload {
+    /** It is above a reserved row's ticket, and no started queue's. */
+    long TICKET_FOR_RESERVED = 0;
+
     long pieceId();
 
     String group();
@@ -56,6 +59,14 @@ public sealed interface QueueEntry extends FeaturePayload {
     record CountCleaned(long pieceId, String group, long generation, int copyNumber, long count)
             implements QueueEntry {}
 
+    /** In a topic's first partition: the group began when the topic had so many partitions, unless that is on record already. */
+    @Since(2)
+    record Enrol(long pieceId, String group, long ticket, int partitions) implements QueueEntry {}
+
+    /** Unless the group has a row, it gets a {@linkplain QueueStage#RESERVED reserved} one, which is unattended as by {@link NoteUnattended}. */
+    @Since(2)
+    record ReserveQueue(long pieceId, String group, long sparedUntilMillis) implements QueueEntry {}
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
             .add(
                     128,
@@ -71,6 +82,19 @@ public sealed interface QueueEntry extends FeaturePayload {
                     DropQueue.class,
                     (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.ticket()),
                     in -> new DropQueue(in.int64(), in.string(), in.int64()))
+            .add(
+                    140,
+                    Enrol.class,
+                    (m, out) -> out.int64(m.pieceId())
+                            .string(m.group())
+                            .int64(m.ticket())
+                            .int32(m.partitions()),
+                    in -> new Enrol(in.int64(), in.string(), in.int64(), in.int32()))
+            .add(
+                    141,
+                    ReserveQueue.class,
+                    (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.sparedUntilMillis()),
+                    in -> new ReserveQueue(in.int64(), in.string(), in.int64()))
             .add(
                     142,
                     NoteUnattended.class,

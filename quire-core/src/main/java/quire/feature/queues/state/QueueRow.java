@@ -14,6 +14,7 @@ import quire.model.codec.Since;
  * @param nextOffset every message before it is finished, unless a range, a stretch or a bundle says otherwise
  * @param sparedUntilMillis 0, or see {@link QueueEntry.NoteUnattended}
  * @param bundles in the order of their numbers
+ * @param enrolledPartitions 0, or see {@link QueueEntry.Enrol}
  */
 public record QueueRow(
         String group,
@@ -24,7 +25,25 @@ public record QueueRow(
         Delays delays,
         Totals totals,
         @Since(2) long sparedUntilMillis,
-        @Since(2) List<Bundle> bundles) {
+        @Since(2) List<Bundle> bundles,
+        @Since(2) QueueStage stage,
+        @Since(2) int enrolledPartitions) {
+    /** One with no history but these ranges. */
+    public static QueueRow started(String group, long ticket, long nextOffset, List<Range> unfinished) {
+        return new QueueRow(
+                group,
+                ticket,
+                ticket,
+                nextOffset,
+                unfinished,
+                Delays.NONE,
+                Totals.NONE,
+                0,
+                List.of(),
+                QueueStage.STARTED,
+                0);
+    }
+
     /** The same with its times counted from another origin. One that has passed becomes 0. */
     QueueRow retimed(long oldNowMillis, long newNowMillis) {
         LongUnaryOperator retime = millis -> millis > oldNowMillis ? millis - oldNowMillis + newNowMillis : 0;
@@ -36,7 +55,8 @@ public record QueueRow(
                         each.from(), each.to(), each.fate(), each.deliveries(), retime.applyAsLong(each.dueMillis())))
                 .toList();
         long spared = sparedUntilMillis == 0 ? 0 : Math.max(1, sparedUntilMillis - oldNowMillis) + newNowMillis;
-        return new QueueRow(group, generation, ticket, nextOffset, ranges, delays, totals, spared, line);
+        return new QueueRow(
+                group, generation, ticket, nextOffset, ranges, delays, totals, spared, line, stage, enrolledPartitions);
     }
 
     /** Only what lies before an offset. */
@@ -57,7 +77,9 @@ public record QueueRow(
                 bundles.stream()
                         .map(each -> each.within(0, end))
                         .filter(each -> each.count() > 0)
-                        .toList());
+                        .toList(),
+                stage,
+                enrolledPartitions);
     }
 
     void write(ByteWriter out) {
@@ -69,7 +91,9 @@ public record QueueRow(
                 .struct(delays, Delays::write)
                 .struct(totals, Totals::write)
                 .int64(sparedUntilMillis)
-                .structs(bundles, Bundle::write);
+                .structs(bundles, Bundle::write)
+                .constant(stage)
+                .int32(enrolledPartitions);
     }
 
     static QueueRow read(ByteReader in) {
@@ -82,6 +106,8 @@ public record QueueRow(
                 in.struct(Delays::read),
                 in.struct(Totals::read),
                 in.int64(),
-                in.structs(Bundle::read));
+                in.structs(Bundle::read),
+                in.constant(QueueStage.values()),
+                in.int32());
     }
 }

@@ -28,6 +28,8 @@ public final class QueueState {
     private long dropped;
     private long expired;
     private long sparedUntilMillis;
+    private QueueStage stage;
+    private int enrolledPartitions;
 
     QueueState(QueueRow row) {
         group = row.group();
@@ -40,6 +42,8 @@ public final class QueueState {
         dropped = row.totals().dropped();
         expired = row.totals().expired();
         sparedUntilMillis = row.sparedUntilMillis();
+        stage = row.stage();
+        enrolledPartitions = row.enrolledPartitions();
         row.unfinished().forEach(range -> assign(range.from(), range.to(), range));
         row.bundles().forEach(bundles::put);
     }
@@ -63,6 +67,23 @@ public final class QueueState {
 
     public long generation() {
         return generation;
+    }
+
+    public QueueStage stage() {
+        return stage;
+    }
+
+    void setStage(QueueStage next) {
+        stage = next;
+    }
+
+    public int enrolledPartitions() {
+        return enrolledPartitions;
+    }
+
+    /** The first count stands. */
+    void enrol(int partitions) {
+        enrolledPartitions = enrolledPartitions == 0 ? partitions : enrolledPartitions;
     }
 
     public boolean hasDying() {
@@ -112,7 +133,13 @@ public final class QueueState {
                 delays,
                 totals(),
                 sparedUntilMillis,
-                List.copyOf(bundles.all()));
+                List.copyOf(bundles.all()),
+                stage,
+                enrolledPartitions);
+    }
+
+    long ticket() {
+        return ticket;
     }
 
     /** False if it has seen that ticket or a later one. */

@@ -58,11 +58,19 @@ public final class Queues implements JournalStateMachine {
         this.journal = journal;
     }
 
+    /** At any stage. */
     public List<QueueState> of(long pieceId) {
         return Objects.requireNonNullElse(byPiece.get(pieceId), List.of());
     }
 
+    /** Only one that has started. */
     public @Nullable QueueState find(long pieceId, String group) {
+        return findAtAnyStage(pieceId, group) instanceof QueueState queue && queue.stage() == QueueStage.STARTED
+                ? queue
+                : null;
+    }
+
+    public @Nullable QueueState findAtAnyStage(long pieceId, String group) {
         for (QueueState queue : of(pieceId)) {
             if (queue.group().equals(group)) {
                 return queue;
@@ -104,11 +112,35 @@ public final class Queues implements JournalStateMachine {
                 || !(openPiece(change.pieceId()) instanceof PieceView piece)) {
             return;
         }
-        QueueState queue = find(piece.id(), change.group());
+        QueueState queue = findAtAnyStage(piece.id(), change.group());
         switch (change) {
+            case QueueEntry.StartQueue start
+            when queue != null && queue.stage() != QueueStage.STARTED -> {
+                // An enrolment has the ticket of the starts that follow it.
+                if (start.ticket() >= queue.ticket()) {
+                    replace(piece.id(), queue, started(start, piece, queue));
+                }
+            }
             case QueueEntry.StartQueue start -> {
                 boolean startsAfresh = queue == null || (queue.takeTicket(start.ticket()) && start.resets());
-                replace(piece.id(), queue, startsAfresh ? started(start, piece) : queue);
+                replace(piece.id(), queue, startsAfresh ? started(start, piece, queue) : queue);
+            }
+            case QueueEntry.Enrol enrol -> {
+                QueueState enrolled =
+                        queue == null ? unstarted(enrol, enrol.ticket(), QueueStage.ENROLLED, piece) : queue;
+                enrolled.enrol(enrol.partitions());
+                if (enrolled.stage() == QueueStage.ENROLLED) {
+                    enrolled.takeTicket(enrol.ticket());
+                }
+                replace(piece.id(), queue, enrolled);
+            }
+            case QueueEntry.ReserveQueue reserve -> {
+                if (queue == null) {
+                    QueueState reserved =
+                            unstarted(reserve, QueueEntry.TICKET_FOR_RESERVED - 1, QueueStage.RESERVED, piece);
+                    reserved.spareUntil(reserve.sparedUntilMillis());
+                    replace(piece.id(), null, reserved);
+                }
             }
             case QueueEntry.DropQueue drop -> {
                 if (queue != null && queue.takeTicket(drop.ticket())) {
@@ -143,18 +175,22 @@ public final class Queues implements JournalStateMachine {
                 : null;
     }
 
-    private static QueueState started(QueueEntry.StartQueue start, PieceView piece) {
+    private static QueueState started(QueueEntry.StartQueue start, PieceView piece, @Nullable QueueState before) {
         long offset = Math.max(piece.firstRetainedOffset(), Math.min(start.startOffset(), piece.nextOffset()));
-        return new QueueState(new QueueRow(
-                start.group(),
-                start.ticket(),
-                start.ticket(),
-                offset,
-                List.of(),
-                Delays.NONE,
-                Totals.NONE,
-                0,
-                List.of()));
+        var queue = new QueueState(QueueRow.started(start.group(), start.ticket(), offset, List.of()));
+        if (before != null) {
+            queue.enrol(before.enrolledPartitions());
+            if (before.stage() == QueueStage.RESERVED && !start.resets() && start.startOffset() == 0) {
+                queue.countExpired(before.totals().expired());
+            }
+        }
+        return queue;
+    }
+
+    private static QueueState unstarted(QueueEntry entry, long ticket, QueueStage stage, PieceView piece) {
+        var queue = new QueueState(QueueRow.started(entry.group(), ticket, piece.firstRetainedOffset(), List.of()));
+        queue.setStage(stage);
+        return queue;
     }
 
     private void edit(long pieceId, QueueState queue, Runnable change) {

@@ -8,10 +8,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.QueueRow;
 import quire.feature.queues.state.Stretch;
-import quire.feature.queues.state.Totals;
 import quire.model.OffsetGaps;
 
 class DelaySweepTest {
@@ -19,8 +17,7 @@ class DelaySweepTest {
     private static final int PER_READ = 50;
     private static final QueueSettings DELAYING = QueueSettings.of(Map.of(QueueSettings.DELAYS, "true"));
 
-    private final Deliveries queue =
-            new Deliveries(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()), DELAYING, 0);
+    private final Deliveries queue = new Deliveries(QueueRow.started("g", 1, 0, List.of()), DELAYING, 0);
     private final DelaySweep sweep = new DelaySweep(queue);
     private final Random random = new Random(1);
     private final long[] deliveredMillis = new long[MESSAGES];

@@ -6,11 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.QueueRow;
 import quire.feature.queues.state.Range;
-import quire.feature.queues.state.Totals;
 import quire.model.OffsetGaps;
 
 class DeliveriesTest {
@@ -59,9 +57,7 @@ class DeliveriesTest {
 
     private static Deliveries queueWith(Range unfinished) {
         return new Deliveries(
-                new QueueRow("g", 1, 1, unfinished.to(), List.of(unfinished), Delays.NONE, Totals.NONE, 0, List.of()),
-                QueueSettings.DEFAULTS,
-                0);
+                QueueRow.started("g", 1, unfinished.to(), List.of(unfinished)), QueueSettings.DEFAULTS, 0);
     }
 
     private List<Lease.Delivery> lend(Deliveries queue, int most) {

@@ -28,8 +28,7 @@ class BundlesTest {
     private record Failed(int deliveries, long atMillis) {}
 
     private final NavigableMap<Long, Failed> unfinished = new TreeMap<>();
-    private QueueState committed =
-            new QueueState(new QueueRow("g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()));
+    private QueueState committed = new QueueState(QueueRow.started("g", 1, 0, List.of()));
     private Deliveries leader = new Deliveries(committed.row(), QueueSettings.DEFAULTS, 0);
     private long startOffset;
     private long nowMillis;
@@ -106,10 +105,7 @@ class BundlesTest {
     @ExpectedToFail(value = "Each takes at least a bit of a tenant's room", withExceptions = AssertionError.class)
     void twentyMillionFailuresFitInTheMostRoomThatATenantHas() {
         var all = new Range(0, 20_000_000, Fate.AVAILABLE, 5, 0);
-        leader = new Deliveries(
-                new QueueRow("g", 1, 1, all.to(), List.of(all), Delays.NONE, Totals.NONE, 0, List.of()),
-                QueueSettings.DEFAULTS,
-                0);
+        leader = new Deliveries(QueueRow.started("g", 1, all.to(), List.of(all)), QueueSettings.DEFAULTS, 0);
 
         leader.bundleFailing(() -> true, nowMillis);
 
@@ -121,8 +117,7 @@ class BundlesTest {
         List<Range> waiting = List.of(
                 new Range(0, 300, Fate.AVAILABLE, 20, 86_400_000), new Range(300, 600, Fate.AVAILABLE, 5, 16_000));
         var patient = QueueSettings.of(Map.of(QueueSettings.MAX_BACKOFF_MS, "86400000"));
-        leader = new Deliveries(
-                new QueueRow("g", 1, 1, 600, waiting, Delays.NONE, Totals.NONE, 0, List.of()), patient, 0);
+        leader = new Deliveries(QueueRow.started("g", 1, 600, waiting), patient, 0);
         leader.bundleFailing(() -> false, 0);
 
         leader.advanceTo(16_000);

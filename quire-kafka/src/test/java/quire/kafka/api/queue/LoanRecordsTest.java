@@ -16,9 +16,7 @@ import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Window;
-import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.QueueRow;
-import quire.feature.queues.state.Totals;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
@@ -46,10 +44,7 @@ class LoanRecordsTest {
         Topic topic = broker.createTopic("acme.jobs", 1);
         Route route = broker.cluster().catalog().routeOf(topic, 0);
         var lease = new Lease("worker", 1000, () -> 0, true);
-        new Deliveries(
-                        new QueueRow("acme.g", 1, 1, 0, List.of(), Delays.NONE, Totals.NONE, 0, List.of()),
-                        QueueSettings.DEFAULTS,
-                        0)
+        new Deliveries(QueueRow.started("acme.g", 1, 0, List.of()), QueueSettings.DEFAULTS, 0)
                 .lock(lease, 3, true, 3, new Window(0, 3), OffsetGaps.NONE);
         return new LoanRecords(
                 PartitionRef.named(topic.name(), 0),
