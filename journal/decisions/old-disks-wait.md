@@ -49,5 +49,5 @@ The same argument covers two more cases, each with a test that is expected to fa
 - **One copy beside an empty disk, with C out of sync and away.** That leaves the same bytes as a crash of A and the loss of B's disk, which is one bad disk, after which
   nodes are promised to become ready by themselves (`OutageTest.oneIntactDiskDoesNotWaitLong…`).
 
-It assumes that a copy can't be told from its original, as a volume's snapshot can't. It says only that the journal has to go on, and nothing that excuses
+It assumes that a copy can't be told from its original. [Most can](../bugs/recovery/copies-of-disks-go-unnoticed.md), but not a volume that is rolled back in place. It says only that the journal has to go on, and nothing that excuses
 destroying what C has.

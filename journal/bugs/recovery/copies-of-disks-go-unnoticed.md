@@ -1,5 +1,5 @@
-# Open: copies of two or three disks go unnoticed
-<!-- index: Recovery from a loss | open; noticing copies was built, and undone because it stops a cluster that is copied after a crash -->
+# Copies of two disks went unnoticed
+<!-- index: Recovery from a loss | a node notices that its folder is a copy, and two copies wait for the third replica -->
 
 **Found by** a reading of the known issues. If two of a journal's replicas came back from recent snapshots without `--restored`, and the third stayed down or was a copy too, the journal lost what had been acknowledged since, and used its offsets again.
 
@@ -18,16 +18,16 @@
 | The same, unless it has the mark of a clean stop | A copy from last month's clean stop has one too |
 | **Report it, and let the election judge** | Chosen |
 
-**The attempt,** which is kept as [a patch](copies-of-disks-go-unnoticed.patch). `FolderOrigin` records both facts, and the runs that the folder has seen since they last changed. A replica's report says whether it was last in sync in some other run. The election needs one member that is on its original disk,
-or on a copy from after that very run's clean stop. Otherwise the journal waits for an original, or for an operator. The report's field needs cluster version 2.
+**Fix.** `FolderOrigin` records both facts, and the runs that the folder has seen since they last changed. A replica's report says whether it was last in sync in some other run. While a replica is away, the election needs one member that is on its original disk,
+or on a copy from after that very run's clean stop. Otherwise the journal waits for that replica, or for an operator. The report's field needs cluster version 2.
 
-An independent test of this fix found two needless waits. A trial start replaced the mark of the clean stop that the journals knew, so a run that joins none now leaves it. And the election at first struck the disks from
-the journal's row, so that putting the originals back didn't help.
+**What failed.** The first version waited for an original even when all three had answered, and was undone. A cluster whose folders were all copied after a crash then needed `quire journal accept-loss --all`, though it had lost nothing.
+That works on 0.2.0, and the fault `POWER_CUT_ALL_AFTER_COPY` demands it. A copy from just before a crash and one from just after it look alike, so three copies must go on.
+It also struck the disks from the journal's row at first, so that putting the originals back didn't help.
 
-**Why it was undone.** A cluster whose folders were all copied after a crash needed `quire journal accept-loss --all`, though it had lost nothing. That works on 0.2.0, and the fault `POWER_CUT_ALL_AFTER_COPY` demands it.
-A copy from just before a crash and one from just after it look alike. Distrusting copies only while the third replica is away wasn't tried. It would pass that fault, and cover two snapshots but not three.
+**Cost.** Two folders that are copied after a crash wait for the third node, though they have lost nothing. If its disk is gone, starting it with an empty one ends the wait.
 
-**What it could never cover.** A volume that is rolled back in place, or files that are overwritten in place, leave nothing to see. Nor does a whole cluster, controllers included, that goes back to copies from one clean stop, since that is
+**What it can't cover.** Three copies, or two beside an empty disk. A volume that is rolled back in place, or files that are overwritten in place, leave nothing to see. Nor does a whole cluster, controllers included, that goes back to copies from one clean stop, since that is
 also how a cluster is moved. Reading the serial was tested against a made-up tree of devices, and not against real volumes.
 
-**Test.** `OldDisksTest.twoCopiesFromTheLastSeconds…` is expected to fail.
+**Tests.** `OldDisksTest.twoDisksThatShowToBeCopies…`, `CopiedFoldersTest` and `FolderOriginTest`. `OldDisksTest.twoCopiesFromTheLastSeconds…` rolls disks back in place, and is expected to fail.

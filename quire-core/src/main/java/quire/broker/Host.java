@@ -80,6 +80,9 @@ public interface Host extends Network {
     /** The nodes that others have called controllers, or that were when this node last ran. */
     Set<Integer> rumouredControllers();
 
+    /** Whether the disk is known to be a copy of the one on which that incarnation ran. Not every copy shows. */
+    boolean wasDiskCopiedSince(long incarnation);
+
     /** The node can't safely go on. The reason is one line for the operator. */
     void fail(String reason);
 

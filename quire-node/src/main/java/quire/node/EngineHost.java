@@ -36,6 +36,7 @@ import quire.node.config.NodeConfig;
 import quire.node.config.Settings;
 import quire.node.disk.CatalogFile;
 import quire.node.disk.ClusterVersionFile;
+import quire.node.disk.FolderOrigin;
 import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
 import quire.pacing.Cadence;
@@ -98,6 +99,7 @@ final class EngineHost implements Host {
     private boolean isPreparedForBacklogs;
     private final KnownControllersFile controllersFile;
     private final ClusterVersionFile versionFile;
+    private final FolderOrigin origin;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fuse) throws IOException {
         this.config = config;
@@ -128,6 +130,7 @@ final class EngineHost implements Host {
                 random);
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.controllersFile = new KnownControllersFile(config.data());
+        this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data());
         int eraAtStart = bookmarkFile.read(store.clusterId()).era();
         this.receiver = new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fuse);
         this.links =
@@ -319,6 +322,11 @@ final class EngineHost implements Host {
     @Override
     public void saveControllers(List<Controllers.Seat> controllers) {
         controllersFile.keep(controllers, engine.cluster().topology().nodes().size(), maintenance);
+    }
+
+    @Override
+    public boolean wasDiskCopiedSince(long incarnation) {
+        return origin.wasCopiedSince(incarnation);
     }
 
     @Override

@@ -69,8 +69,14 @@ final class JournalAssembler {
 
     HostedJournal create(JournalRow row) {
         Replica replica = store.replica(row.id());
-        var journal =
-                new LocalJournal(config.self(), row, replica, store.finishedRun(), cluster::topology, clock::nanos);
+        var journal = new LocalJournal(
+                config.self(),
+                row,
+                replica,
+                store.finishedRun(),
+                run -> cluster.versions().allows(2) && host.wasDiskCopiedSince(run),
+                cluster::topology,
+                clock::nanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
         var kept = new KeptCopies(replica, host.maintenance(), host.engine());
         var salvage = new Salvage(store, cluster.catalog());

@@ -97,6 +97,9 @@ final class ReplicaStatusReporter {
             return "an intact copy of what is damaged on node " + journal.row().leader()
                     + "; if no other replica has one, see `quire journal accept-loss`";
         }
-        return journal.topology().waitingFor(journal.row());
+        String reason = journal.topology().waitingFor(journal.row());
+        return !journal.row().hasLeader() && journal.isOnACopy()
+                ? reason + ". Node " + journal.self().node() + "'s folder is a copy, which may lack the last writes"
+                : reason;
     }
 }

@@ -295,7 +295,8 @@ public final class RoleSwitch {
                     journal.replica().epochBefore(journal.replica().committedEnd()),
                     journal.finishedRun(),
                     journal.lastWritten(),
-                    journal.replica().flushedEnd() == journal.replica().end()));
+                    journal.replica().flushedEnd() == journal.replica().end(),
+                    journal.isOnACopy()));
         }
     }
 

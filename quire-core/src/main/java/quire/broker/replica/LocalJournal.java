@@ -1,5 +1,6 @@
 package quire.broker.replica;
 
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.model.metadata.CommitFloor;
@@ -15,6 +16,7 @@ public final class LocalJournal {
     private final Member self;
     private final Replica replica;
     private final long finishedRun;
+    private final LongPredicate wasCopiedSince;
     private final Supplier<Topology> topology;
     private final JournalClock clock;
     private final JournalParts parts = new JournalParts();
@@ -25,11 +27,13 @@ public final class LocalJournal {
             JournalRow row,
             Replica replica,
             long finishedRun,
+            LongPredicate wasCopiedSince,
             Supplier<Topology> topology,
             LongSupplier nanos) {
         this.self = self;
         this.replica = replica;
         this.finishedRun = finishedRun;
+        this.wasCopiedSince = wasCopiedSince;
         this.topology = topology;
         this.row = row;
         this.clock = new JournalClock(() -> nanos.getAsLong() / 1_000_000, lastStampMillis());
@@ -45,6 +49,13 @@ public final class LocalJournal {
 
     public Replica replica() {
         return replica;
+    }
+
+    /** Whether this node was last in sync on a disk of which this one is a copy, made before that run stopped cleanly. */
+    public boolean isOnACopy() {
+        return row.memberOn(self.node()) instanceof Member member
+                && wasCopiedSince.test(member.incarnation())
+                && (finishedRun == 0 || member.incarnation() != finishedRun);
     }
 
     /** See {@link quire.storage.Store#finishedRun}. */

@@ -28,7 +28,7 @@ import quire.model.metadata.Topology;
  * node can't tell. So one log proves nothing, while the longer of two does. The exception is a member that stopped
  * cleanly, and left word of that on its disk. A log that no other confirms is elected only once every replica has answered.
  *
- * <p>Two bad disks can defeat that. They are exposed by the row's floor, or by a replica that has committed more than they
+ * <p>Two bad disks can defeat that. They are exposed if their nodes know them for copies, by the row's floor, or by a replica that has committed more than they
  * hold. The journal then waits for the remaining member, or else for an operator.
  */
 final class LogComparisonElection {
@@ -48,6 +48,11 @@ final class LogComparisonElection {
                     && member.disk() == from.disk()
                     && log.finishedRun() != 0
                     && member.incarnation() == log.finishedRun();
+        }
+
+        /** Whether its disk is the member's, and no copy that may have been made while that ran. */
+        boolean speaksForItsMember(JournalRow row) {
+            return row.hasDiskOf(from) && !log.isCopy();
         }
 
         boolean isBelow(CommitFloor floor) {
@@ -126,6 +131,11 @@ final class LogComparisonElection {
             String proof = "its leader in epoch " + row.floor().epoch() + " had committed "
                     + row.floor().end();
             return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
+        }
+        // Once all have answered, copies must do: they look just like a cluster that was moved after a crash.
+        if (answers.size() < row.replicas().size()
+                && fromMembers.stream().noneMatch(answer -> answer.speaksForItsMember(row))) {
+            return Optional.empty();
         }
         if (!corroborated) {
             LOG.warn(

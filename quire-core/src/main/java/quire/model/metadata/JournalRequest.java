@@ -4,6 +4,7 @@ import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 
 /** What a replica asks of the controller, or tells it, about one journal. */
 public sealed interface JournalRequest {
@@ -28,6 +29,7 @@ public sealed interface JournalRequest {
      * @param finishedRun an incarnation that stopped cleanly on this disk, or 0
      * @param lastWritten the log's end, without the last epochs if nothing was written in them
      * @param isFlushed whether all of it is, which it need not be on a replica that has kept running
+     * @param isCopy whether the disk is a copy of the one on which the in-sync set's member ran, and not from after its clean stop
      */
     record ReportLog(
             int journal,
@@ -38,7 +40,8 @@ public sealed interface JournalRequest {
             int committedEpoch,
             long finishedRun,
             CommitFloor lastWritten,
-            boolean isFlushed)
+            boolean isFlushed,
+            @Since(2) boolean isCopy)
             implements JournalRequest {}
 
     /** How far the leader of the floor's epoch has committed. It says so until the journal's row does. */
@@ -72,7 +75,8 @@ public sealed interface JournalRequest {
                             .int32(m.committedEpoch())
                             .int64(m.finishedRun())
                             .struct(m.lastWritten(), CommitFloor::write)
-                            .bool(m.isFlushed()),
+                            .bool(m.isFlushed())
+                            .bool(m.isCopy()),
                     in -> new ReportLog(
                             in.int32(),
                             in.int32(),
@@ -82,6 +86,7 @@ public sealed interface JournalRequest {
                             in.int32(),
                             in.int64(),
                             in.struct(CommitFloor::read),
+                            in.bool(),
                             in.bool()))
             .add(
                     8,

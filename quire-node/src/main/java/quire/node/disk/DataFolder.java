@@ -31,6 +31,8 @@ public final class DataFolder {
             MetadataPositionFile.NAME + ".next",
             KnownControllersFile.NAME,
             ClusterVersionFile.NAME,
+            FolderOrigin.NAME,
+            FolderOrigin.MARK,
             "controllers.ids",
             "writing.tmp");
 
