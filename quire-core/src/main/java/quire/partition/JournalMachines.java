@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -112,17 +112,16 @@ final class JournalMachines {
 
     /** By piece. One that a machine holds back is left out. */
     Map<Long, List<Section>> exportPieces(Set<Long> pieceIds, long nowMillis) {
-        return exportPieces(pieceIds, nowMillis, _ -> true);
+        return exportPieces(pieceIds, nowMillis, JournalStateMachine::exportPieces);
     }
 
-    Map<Long, List<Section>> exportPieces(Set<Long> pieceIds, long nowMillis, Predicate<JournalStateMachine> isWanted) {
+    Map<Long, List<Section>> exportPieces(
+            Set<Long> pieceIds, long nowMillis, BiConsumer<JournalStateMachine, JournalStateMachine.Departures> how) {
         Map<Long, List<Section>> sections = new HashMap<>();
         pieceIds.forEach(id -> sections.put(id, new ArrayList<>()));
         for (StateMachineType<?> type : types) {
             var export = new Export(Collections.unmodifiableSet(pieceIds), nowMillis, new HashMap<>(), sections);
-            if (isWanted.test(get(type))) {
-                get(type).exportPieces(export);
-            }
+            how.accept(get(type), export);
             export.written.forEach((id, out) -> {
                 if (sections.get(id) instanceof List<Section> ofPiece) {
                     ofPiece.add(new Section(type.section(), out.toArray()));

@@ -356,7 +356,7 @@ public final class JournalState implements JournalView {
 
     /** The rows that {@link Payload.RestorePieces} brings back, by piece. */
     public Map<Long, List<Section>> sectionsForBackup(Set<Long> pieceIds, long nowMillis) {
-        return machines.exportPieces(pieceIds, nowMillis, JournalStateMachine::isBackedUp);
+        return machines.exportPieces(pieceIds, nowMillis, JournalStateMachine::backUpPieces);
     }
 
     /** See {@link JournalStateMachine#entriesForBackup}. */

@@ -67,9 +67,9 @@ public interface JournalStateMachine {
     /** Changes nothing. Any replica may be asked, any number of times. */
     default void exportPieces(Departures departures) {}
 
-    /** If so, {@link #exportPieces} is also asked for open pieces. A restored one may end before offsets that its rows name. */
-    default boolean isBackedUp() {
-        return true;
+    /** The same for a backup, which has open pieces too. A restored one may end before offsets that its rows name. */
+    default void backUpPieces(Departures pieces) {
+        exportPieces(pieces);
     }
 
     /** Called once, at the start. A machine whose rows are backed up names each piece whose row changes, so that a backup under way exports it again. */

@@ -3,35 +3,115 @@ package quire.simulator;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.spi.BucketSettings;
 
 class RetryAfterARestoreTest {
+    private static final long PRODUCER = 7;
+    private static final int WRITTEN = 100;
+
+    private final SimulatedCluster old = SimulatedCluster.withNodes(3)
+            .bucket(new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 12_000))
+            .start();
+    private final SimulatedPartition oldOrders = old.createPartition("shop.orders");
+
     @Test
-    @ExpectedToFail(value = "Backups have no sequence numbers", withExceptions = AssertionError.class)
     void aRetryOfARestoredBatchIsNotStoredAgain() {
-        SimulatedCluster old = SimulatedCluster.withNodes(3)
-                .bucket(new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 12_000))
-                .start();
-        var batch = new Attempt.Content("paid", 1, 7, 0);
-        old.createPartition("shop.orders").produce(batch).awaitAcknowledged();
+        oldOrders.produce(batch(0)).awaitAcknowledged();
         old.runFor(ofSeconds(30));
-        SimulatedCluster restored = Remains.of(old)
+        SimulatedPartition orders = restore();
+
+        deliver(orders, 0);
+
+        assertThat(Remains.readAll(orders)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A manifest names only the batches that it saves itself",
+            withExceptions = AssertionError.class)
+    void aRetryOfABatchFromBeforeAMoveIsNotStoredAgain() {
+        oldOrders.produce(batch(0)).awaitAcknowledged();
+        oldOrders.moveTo(old.createTopic("shop.others", 8, Map.of()).stream()
+                .mapToInt(SimulatedPartition::journal)
+                .filter(journal -> journal != oldOrders.journal())
+                .findFirst()
+                .orElseThrow());
+        old.runFor(ofSeconds(30));
+        SimulatedPartition orders = restore();
+
+        deliver(orders, 0);
+
+        assertThat(Remains.readAll(orders)).hasSize(1);
+    }
+
+    /** Each backup is made while the producer's latest batches have yet to be uploaded. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 200, 300})
+    void retriesOfSavedAndLostBatchesLeaveEachOnce(int pauseMillis) {
+        writeSteadily(pauseMillis);
+        SimulatedPartition orders = restore();
+        int saved = Remains.readAll(orders).size();
+        assertThat(saved).isBetween(1, WRITTEN - 1);
+
+        orders.skipSequences(PRODUCER, saved);
+        IntStream.range(saved - 1, WRITTEN).forEach(sequence -> deliver(orders, sequence));
+
+        assertThat(Remains.readAll(orders).values())
+                .map(KeyedRecord::text)
+                .isEqualTo(IntStream.range(0, WRITTEN)
+                        .mapToObj(sequence -> batch(sequence).text())
+                        .toList());
+    }
+
+    @Test
+    void aProducerWhoseAcknowledgedBatchesWereLostGoesOn() {
+        writeSteadily(300);
+        SimulatedPartition orders = restore();
+
+        orders.skipSequences(PRODUCER, WRITTEN);
+        deliver(orders, WRITTEN);
+
+        assertThat(Remains.readAll(orders).values())
+                .map(KeyedRecord::text)
+                .endsWith(batch(WRITTEN).text());
+    }
+
+    private static Attempt.Content batch(int sequence) {
+        return Attempt.Content.idempotent("order " + sequence, PRODUCER, sequence);
+    }
+
+    private void writeSteadily(int pauseMillis) {
+        for (int sequence = 0; sequence < WRITTEN; sequence++) {
+            old.runFor(Duration.ofMillis(pauseMillis));
+            oldOrders.produce(batch(sequence)).awaitAcknowledged();
+        }
+    }
+
+    private SimulatedPartition restore() {
+        return Remains.of(old)
                 .restore(2, OptionalLong.empty(), UnaryOperator.identity())
-                .cluster();
-        SimulatedPartition orders = restored.partitions().stream()
+                .cluster()
+                .partitions()
+                .stream()
                 .filter(each -> each.topic().name().equals("shop.orders"))
                 .findFirst()
                 .orElseThrow();
+    }
 
-        for (int tries = 0; tries < 10 && orders.produce(batch).awaitOutcome() != Outcome.OK; tries++) {
-            restored.runFor(ofSeconds(1));
+    private static void deliver(SimulatedPartition orders, int sequence) {
+        for (int tries = 0; orders.produce(batch(sequence)).awaitOutcome() != Outcome.OK; tries++) {
+            assertThat(tries).isLessThan(10);
+            orders.cluster.runFor(ofSeconds(1));
         }
-
-        assertThat(Remains.readAll(orders)).hasSize(1);
     }
 }

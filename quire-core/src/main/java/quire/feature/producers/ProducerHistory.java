@@ -1,6 +1,7 @@
 package quire.feature.producers;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.RetryStyle;
 import quire.model.entry.BatchBytes;
@@ -69,6 +70,16 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
         long[] plain = batches.clone();
         plain[plain.length - 1] = ANY_MESSAGES;
         return new ProducerHistory(epoch, position, timeMillis, 0, Long.MAX_VALUE, plain);
+    }
+
+    /** Only the batches that lie in a range of offsets. It then vouches for no others. */
+    ProducerHistory within(long from, long to) {
+        long[] kept = IntStream.iterate(0, i -> i < batches.length, i -> i + BATCH_WORDS)
+                .filter(i -> batches[i + 1] >= from && batches[i + 1] + (int) batches[i] <= to)
+                .flatMap(i -> IntStream.range(i, i + BATCH_WORDS))
+                .mapToLong(i -> batches[i])
+                .toArray();
+        return new ProducerHistory(epoch, position, timeMillis, 0, maxTimestamp, kept);
     }
 
     private long latestOffset() {

@@ -134,10 +134,19 @@ public final class Producers implements JournalStateMachine {
         }
     }
 
-    /** They would name batches that a restore has lost, so producers start afresh. */
     @Override
-    public boolean isBackedUp() {
-        return false;
+    public void backUpPieces(Departures pieces) {
+        long nowMillis = pieces.nowMillis();
+        for (long pieceId : pieces.pieceIds()) {
+            List<ProducerRow> rows = table.producersOf(
+                    pieceId,
+                    nowMillis - SavedProducers.LONGEST_SILENCE_MILLIS,
+                    MAX_PER_HANDOFF,
+                    (id, history) -> history.toHandOff(id, nowMillis));
+            if (!rows.isEmpty()) {
+                SavedProducers.write(rows, pieces.section(pieceId));
+            }
+        }
     }
 
     @Override

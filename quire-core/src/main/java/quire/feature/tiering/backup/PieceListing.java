@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quire.feature.producers.SavedProducers;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.Tiers;
 import quire.model.PieceIds;
@@ -59,7 +60,13 @@ public final class PieceListing {
                     all.maxTimestamp(),
                     all.startEpoch(),
                     all.lastEpoch());
-            return new SavedPiece(whole.id(), whole.bornMillis(), whole.piece(), extent, bytesEver, whole.sections());
+            return new SavedPiece(
+                    whole.id(),
+                    whole.bornMillis(),
+                    whole.piece(),
+                    extent,
+                    bytesEver,
+                    SavedProducers.cutTo(all.startOffset(), end, whole.sections()));
         }
 
         long bytesBeforeStart() {
