@@ -20,9 +20,7 @@ The part of the damage that the bucket has is evicted instead.
 
 An independent test of this fix found that the preview still described the trim, and that `accept-loss --all` passed over such a journal, because it has a leader. `LossPreviewTest` and `GiveUpArchivesTest` now cover both.
 
-**What remains.** The piece is still trimmed if the damage may have held a marker, and an aborted or open transaction reaches into or past it. A client that misses an abort's marker drops the same producer's later commits, which is worse.
-That takes a lost file, or a damaged batch of exactly a marker's size. Groups' shards and producers' archives are trimmed too, since a lost row may supersede earlier ones.
+**What remains.** Markers and groups' shards [took a second fix](../recovery/damage-near-an-abort-took-the-piece.md). Producers' archives are still trimmed, since a lost row may supersede earlier ones.
 In a compacted topic, a key whose last value was damaged shows its value before that, as after any loss.
 
 **Tests.** `TieringAfterALossTest.damageThatWasNeverUploaded…`, `DiskTroubleTest.damageInTheOnlyCopy…` and `aFileThatTheOnlyCopyHasLost…`.
-`ReadErrorsDuringALossTest.holesThatMayHaveHeldAnAbort…` has what remains.

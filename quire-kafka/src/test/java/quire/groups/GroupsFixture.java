@@ -192,14 +192,13 @@ final class GroupsFixture implements AutoCloseable {
                 .putLong(tenant)
                 .array();
         var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, key, stamped));
+        appendToShard(group, new BatchBytes(Utils.toArray(records.buffer())));
+    }
+
+    void appendToShard(String group, BatchBytes batch) {
         Topic shards = topic(InternalTopics.GROUPS);
         CompletableFuture<Object> appended = new CompletableFuture<>();
-        broker.append(
-                shards,
-                Shards.shardOf(group, shards),
-                new BatchBytes(Utils.toArray(records.buffer())),
-                Broker.ANY_OFFSET,
-                appended::complete);
+        broker.append(shards, Shards.shardOf(group, shards), batch, Broker.ANY_OFFSET, appended::complete);
         appended.join();
     }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Outcome;
+import quire.model.entry.Placeholder;
 
 /** A record with a good checksum that the library can't read costs only its own group. */
 class UnreadableGroupTest {
@@ -55,6 +56,19 @@ class UnreadableGroupTest {
         assertThat(groups.tryCommit(TOPIC, 1, 5).join()).isNotEqualTo(Errors.NONE);
         groups.broker.appendFault = _ -> Outcome.OK;
 
+        assertThat(requests.offsetsOf(broken)).containsExactly(7L);
+    }
+
+    @Test
+    void offsetsOnBothSidesOfAcceptedDamageAreLoaded() {
+        groups.commit(5);
+        groups.appendToShard(broken, Placeholder.PLAIN.toMarker().toBatch());
+        groups.failOver();
+        groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 7).setGroupId(broken), 9);
+
+        groups.failOver();
+
+        assertThat(groups.committedOffset()).isEqualTo(5);
         assertThat(requests.offsetsOf(broken)).containsExactly(7L);
     }
 

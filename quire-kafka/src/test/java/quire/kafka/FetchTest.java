@@ -25,7 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.broker.Broker;
 import quire.broker.ServingState;
+import quire.model.entry.Placeholder;
 import quire.model.metadata.Change;
 import quire.model.metadata.Topic;
 
@@ -164,6 +166,21 @@ class FetchTest {
         assertThat(values(reply())).containsExactly("a", "b", "old");
         assertThat(values(consumer.call(fetch(topic, 2), FetchResponseData.class)))
                 .endsWith("c", "d");
+    }
+
+    @Test
+    void aCommittedConsumersReplyEndsWhereAnAbortsMarkerMayHaveBeenLost() {
+        write(producer, ORDERS, 0, batch("before"));
+        var appended = new CompletableFuture<Object>();
+        node.broker.append(
+                topic, 0, Placeholder.MAY_HIDE_AN_ABORT.toMarker().toBatch(), Broker.ANY_OFFSET, appended::complete);
+        appended.join();
+        write(producer, ORDERS, 0, batch("after"));
+
+        consumer.send(fetch(topic, 0).setIsolationLevel((byte) 1));
+        assertThat(values(reply())).contains("before").doesNotContain("after");
+        consumer.send(fetch(topic, 2).setIsolationLevel((byte) 1));
+        assertThat(values(reply())).containsExactly("after");
     }
 
     @Test

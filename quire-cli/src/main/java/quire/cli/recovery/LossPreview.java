@@ -34,8 +34,8 @@ public final class LossPreview {
         lines.add(shortfall(log.reach()));
         if (!log.damage().equals(Damage.NONE)) {
             lines.add(
-                    "That log is damaged, and the damaged messages are given up. If they are groups' offsets, or may have ended a transaction"
-                            + " in a partition that has an open or aborted one, all before them in that piece is set aside too, though listed as kept.");
+                    "That log is damaged, and the damaged messages are given up. In a cluster from 0.2.0 that isn't finalised, all before them in that piece"
+                            + " is set aside too, though listed as kept, if they are groups' offsets or lie among very many aborted transactions.");
         }
         for (Replica other : details.replicas()) {
             if (other.node() != kept.node()) {

@@ -17,14 +17,14 @@ import quire.broker.replica.LocalJournal;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.feature.retention.TrimPoint;
 import quire.feature.tiering.state.Tiers;
-import quire.feature.transactions.partition.LostMarkers;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
+import quire.model.entry.Placeholder;
 import quire.model.entry.SealedPiece;
-import quire.model.metadata.Catalog;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topic;
 import quire.partition.Partition;
 
@@ -41,7 +41,7 @@ public final class DamageTrimmer {
 
     private final LocalJournal journal;
     private final Supplier<@Nullable LeaderLog> currentLog;
-    private final Catalog catalog;
+    private final ClusterState cluster;
     private final Salvage salvage;
     private final MaintenanceQueue maintenance;
     private final Executor engine;
@@ -57,13 +57,13 @@ public final class DamageTrimmer {
     public DamageTrimmer(
             LocalJournal journal,
             Supplier<@Nullable LeaderLog> currentLog,
-            Catalog catalog,
+            ClusterState cluster,
             Salvage salvage,
             MaintenanceQueue maintenance,
             Executor engine) {
         this.journal = journal;
         this.currentLog = currentLog;
-        this.catalog = catalog;
+        this.cluster = cluster;
         this.salvage = salvage;
         this.maintenance = maintenance;
         this.engine = engine;
@@ -77,7 +77,7 @@ public final class DamageTrimmer {
             return;
         }
         if (journal.replica().state().partition(damaged.partitionId()) instanceof Partition held
-                && holdsMessages(held.id())
+                && takesPlaceholders(held.id())
                 && damaged.from() > held.startOffset()) {
             replace(damaged, held);
         } else {
@@ -85,10 +85,21 @@ public final class DamageTrimmer {
         }
     }
 
-    /** In an archive or a groups' shard, a lost row may supersede those before it. Nobody keeps a place in those. */
+    /**
+     * An archive doesn't, since an older row of a producer would refuse its next batch. Groups are better off with their earlier offsets
+     * than with none, but release 0.2.0 can't load a shard that has a placeholder.
+     */
+    private boolean takesPlaceholders(long pieceId) {
+        return holdsMessages(pieceId)
+                || (!PieceIds.isArchive(pieceId)
+                        && cluster.catalog().topic(Topic.numberOf(pieceId)) != null
+                        && cluster.versions().allows(2));
+    }
+
+    /** Nobody keeps a place in an archive or a groups' shard. */
     private boolean holdsMessages(long pieceId) {
         return !PieceIds.isArchive(pieceId)
-                && catalog.topic(Topic.numberOf(pieceId)) instanceof Topic topic
+                && cluster.catalog().topic(Topic.numberOf(pieceId)) instanceof Topic topic
                 && !topic.name().equals(Topic.GROUPS);
     }
 
@@ -101,12 +112,11 @@ public final class DamageTrimmer {
         var afterLast = new BatchInfo(held.nextOffset(), 0, 0, -1, nowMillis, held.bytesEver(), held.lastEpoch());
         maintenance.offer(damaged, () -> {
             try {
-                Placeholders placeholders = Placeholders.of(journal.replica(), damaged, afterLast);
-                List<CommittedBatch> needed = placeholders.batches().stream()
+                List<CommittedBatch> needed = Placeholders.of(journal.replica(), damaged, afterLast).stream()
                         .filter(this::replacesWhatCannotBeRead)
                         .toList();
                 if (!needed.isEmpty()) {
-                    engine.execute(() -> store(needed, placeholders.mayReplaceAMarker(), damaged));
+                    engine.execute(() -> store(needed, damaged));
                 }
             } catch (IOException moreDamage) {
                 // The store reports that too.
@@ -127,12 +137,13 @@ public final class DamageTrimmer {
         }
     }
 
-    private void store(List<CommittedBatch> placeholders, boolean mayReplaceAMarker, OffsetRange damaged) {
+    private void store(List<CommittedBatch> placeholders, OffsetRange damaged) {
         long id = damaged.partitionId();
         if (!isCalledFor(damaged)) {
             return;
         }
-        if (mayReplaceAMarker && !LostMarkers.areHarmlessFrom(journal.replica().state(), id, damaged.from())) {
+        if (!cluster.versions().allows(2)
+                && placeholders.stream().map(CommittedBatch::bytes).anyMatch(Placeholder.MAY_HIDE_AN_ABORT::matches)) {
             trimPast(damaged);
         } else if (placeholders.stream().allMatch(journal.replica().state()::hasApplied)) {
             logLoss(
@@ -234,7 +245,7 @@ public final class DamageTrimmer {
     }
 
     private void logLoss(long id, long from, long to) {
-        Topic topic = catalog.topic(Topic.numberOf(id));
+        Topic topic = cluster.catalog().topic(Topic.numberOf(id));
         LOG.warn(
                 "Giving up offsets {} to {} of {}{}-{}: journal {} has no intact copy of the last of them",
                 from,

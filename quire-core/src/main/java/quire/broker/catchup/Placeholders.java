@@ -3,45 +3,66 @@ package quire.broker.catchup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quire.feature.transactions.partition.LostMarkers;
 import quire.model.OffsetRange;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Marker;
+import quire.model.entry.Placeholder;
 import quire.spi.ReplicaView;
 
-/**
- * Batches without messages, to take the place of damaged ones. Each is a marker of no producer, which every reader passes over.
- *
- * @param mayReplaceAMarker whether one of the damaged batches may have ended a transaction
- */
-record Placeholders(List<CommittedBatch> batches, boolean mayReplaceAMarker) {
-    private static final Marker OF_NOBODY = new Marker(-1, -1, true);
-    private static final int MARKER_BYTES = OF_NOBODY.toBatch().length();
+/** Makes batches without messages, to take the place of damaged ones. */
+final class Placeholders {
+    private static final int MARKER_BYTES =
+            Placeholder.PLAIN.toMarker().toBatch().length();
+
+    private Placeholders() {}
 
     /**
      * The index prefers a newer batch only to one with the same end, so each batch that it knows gets its own. Blocks on the disk.
      *
      * @param afterLast stands for the batch that would follow the piece's last
      */
-    static Placeholders of(ReplicaView replica, OffsetRange damaged, BatchInfo afterLast) throws IOException {
+    static List<CommittedBatch> of(ReplicaView replica, OffsetRange damaged, BatchInfo afterLast) throws IOException {
         long id = damaged.partitionId();
         List<CommittedBatch> batches = new ArrayList<>();
-        boolean mayReplaceAMarker = false;
-        for (long offset = damaged.from(); offset < damaged.to(); ) {
+        for (long offset = damaged.from();
+                offset < damaged.to();
+                offset = batches.getLast().endOffset()) {
             BatchInfo known = indexed(replica, id, offset);
             BatchInfo lost =
                     known != null ? known : hole(replica, new OffsetRange(id, offset, damaged.to()), afterLast);
-            mayReplaceAMarker |= known == null || (lost.recordCount() == 1 && lost.sizeBytes() == MARKER_BYTES);
-            BatchBytes bytes = OF_NOBODY.toBatchAfter(lost.recordCount() - 1);
-            bytes.stamp(lost.baseOffset(), lost.epoch());
-            // It ends at the same count of bytes, from which the next batch and the next upload go on.
-            long bytesBefore = lost.bytesBefore() + lost.sizeBytes() - bytes.length();
-            batches.add(new CommittedBatch(id, lost.timeMillis(), bytesBefore, bytes));
-            offset = bytes.endOffset();
+            var range = new OffsetRange(id, lost.baseOffset(), lost.baseOffset() + lost.recordCount());
+            boolean mayHoldAMarker = known == null || (lost.recordCount() == 1 && lost.sizeBytes() == MARKER_BYTES);
+            batches.addAll(inPlaceOf(
+                    id,
+                    lost,
+                    mayHoldAMarker
+                            ? LostMarkers.standingFor(range, replica.state())
+                            : Map.of(range.to(), Placeholder.PLAIN.toMarker())));
         }
-        return new Placeholders(batches, mayReplaceAMarker);
+        return batches;
+    }
+
+    private static List<CommittedBatch> inPlaceOf(long pieceId, BatchInfo lost, Map<Long, Marker> markersByEnd) {
+        List<BatchBytes> markers = new ArrayList<>();
+        markersByEnd.forEach((end, marker) -> {
+            long offset =
+                    markers.isEmpty() ? lost.baseOffset() : markers.getLast().endOffset();
+            markers.add(marker.toBatchAfter((int) (end - offset - 1)));
+            markers.getLast().stamp(offset, lost.epoch());
+        });
+        // They end at the same count of bytes, from which the next batch and the next upload go on.
+        long bytesBefore = lost.bytesBefore() + lost.sizeBytes();
+        List<CommittedBatch> lastFirst = new ArrayList<>();
+        for (BatchBytes marker : markers.reversed()) {
+            bytesBefore -= marker.length();
+            lastFirst.add(new CommittedBatch(pieceId, lost.timeMillis(), bytesBefore, marker));
+        }
+        return lastFirst.reversed();
     }
 
     /** Offsets that the index has lost too, as one batch, by their neighbours. It fails unless they are a whole hole. */

@@ -89,8 +89,7 @@ final class JournalAssembler {
                 telemetry,
                 scheduler);
         services.createParts(new HostedJournalContext(journal, salvage)).forEach(journal.parts()::add);
-        var trimmer =
-                new DamageTrimmer(journal, roles::leaderLog, cluster.catalog(), salvage, maintenance, host.engine());
+        var trimmer = new DamageTrimmer(journal, roles::leaderLog, cluster, salvage, maintenance, host.engine());
         return new HostedJournal(
                 journal,
                 roles,

@@ -68,7 +68,8 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
             if (batch.bytes().baseOffset() > offset) {
                 throw new StepFailedException("offset " + offset + " is missing");
             }
-            if (offset < endOffset) {
+            // A marker here stands for damaged records that an operator has given up.
+            if (offset < endOffset && !batch.bytes().isMarker()) {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes().array()))
                         .records()
                         .forEach(records::add);

@@ -8,6 +8,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.Placeholder;
 
 /** A batch that lies in a buffer. {@link quire.model.entry.BatchBytes} draws its header. */
 public record StoredBatch(ByteBuf buffer, int at) {
@@ -65,6 +66,10 @@ public record StoredBatch(ByteBuf buffer, int at) {
 
     public boolean isControl() {
         return (buffer.getShort(at + ATTRIBUTES_AT) & CONTROL_FLAG) != 0;
+    }
+
+    public boolean mayHideAnAbort() {
+        return isControl() && Placeholder.MAY_HIDE_AN_ABORT.matches(header());
     }
 
     /** Whether each of its offsets holds a record. */

@@ -11,12 +11,10 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.simulator.TransactionalProducer;
 
 /** Reads fail for a while, just when an accepted loss is being carried out. Then they work again. */
 class ReadErrorsDuringALossTest extends OneJournalStory {
@@ -65,45 +63,6 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
 
         assertThat(orders.consumeAll()).filteredOn(written::contains).hasSize(97);
         assertThat(givenUpFiles(a, written.getFirst())).isEmpty();
-    }
-
-    @Test
-    void holesThatMayHaveHeldAnAbortTakeWhatLiesBeforeThemAndSetItAsideOnce() {
-        List<String> written = acceptHolesWithinAnAbortedTransaction();
-
-        assertThat(orders.consumeAll()).hasSizeBetween(30, 60).doesNotContain("cancelled");
-        assertThat(givenUpFiles(a, written.getFirst())).hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "No placeholder can stand for a marker that may have been there",
-            withExceptions = AssertionError.class)
-    void holesThatMayHaveHeldAnAbortTakeNoIntactMessages() {
-        List<String> written = acceptHolesWithinAnAbortedTransaction();
-
-        assertThat(orders.consumeAll()).contains(written.getFirst());
-    }
-
-    private List<String> acceptHolesWithinAnAbortedTransaction() {
-        var till = new TransactionalProducer(cluster, "acme.till", TransactionalProducer.Protocol.OLDER, ofMinutes(15));
-        assertThat(cluster.await(till.init())).isTrue();
-        assertThat(cluster.await(till.write(orders, "cancelled"))).isTrue();
-        List<String> written = orders.fill(100);
-        assertThat(cluster.await(till.end(false))).isTrue();
-        cluster.runFor(ofSeconds(10));
-        List.of(b, c).forEach(SimulatedNode::wipeDisk);
-        a.kill();
-        for (int message : List.of(30, 50)) {
-            DiskTroubleTest.remove(a, a.filesHolding(written.get(message)).getFirst());
-        }
-        cluster.heal();
-        cluster.runFor(ofSeconds(20));
-
-        cluster.topology().journals().forEach(row -> cluster.administer(new AdminCommand.AcceptLoss(row.id())));
-        cluster.healAndSettle();
-
-        return written;
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import quire.model.OffsetRange;
 import quire.model.entry.Abort;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Marker;
+import quire.model.entry.Placeholder;
 
 /**
  * Finds the aborts that an {@link AbortIndex} no longer lists, by following the batches' headers and markers ahead of one reader. It
@@ -68,7 +69,11 @@ final class AbortScan {
         if (position >= wanted.to() && found.size() >= MAX_ABORTS_AHEAD) {
             followedUntil = Math.min(followedUntil, position);
         }
-        if (batch.isMarker()) {
+        if (Placeholder.MAY_HIDE_AN_ABORT.matches(batch)) {
+            skipLostOffsets(batch.endOffset(), index);
+        } else if (Placeholder.AMONG_COMMITS.matches(batch)) {
+            undecided.clear();
+        } else if (batch.isMarker()) {
             if (undecided.remove(batch.producerId()) instanceof Long first
                     && !Marker.in(batch).commits()) {
                 found.add(new Abort(batch.producerId(), first, batch.baseOffset()));

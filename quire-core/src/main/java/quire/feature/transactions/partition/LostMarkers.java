@@ -1,16 +1,50 @@
 package quire.feature.transactions.partition;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import quire.model.OffsetRange;
+import quire.model.entry.Abort;
+import quire.model.entry.Marker;
+import quire.model.entry.Placeholder;
 import quire.spi.JournalView;
 
-/** Tells where readers can do without a piece's markers. */
+/** Tells what must stand for the markers that damaged batches may have been. */
 public final class LostMarkers {
     private LostMarkers() {}
 
-    /** Without a marker, a producer's transactions on both sides of it pass for one. That does no harm if they have all committed. */
-    public static boolean areHarmlessFrom(JournalView journal, long pieceId, long offset) {
-        PieceTransactions row = PartitionTransactions.of(journal).row(pieceId);
-        return row.open().isEmpty()
-                && row.aborts().listedIn(offset, Long.MAX_VALUE).isEmpty()
-                && !row.aborts().unlisted().overlaps(offset, Long.MAX_VALUE);
+    /**
+     * Markers that take up the whole range, each by the offset after it. The listed aborts get theirs back, since a client that misses one
+     * drops that producer's later commits. No client needs a commit's. Any thread may ask.
+     */
+    public static SortedMap<Long, Marker> standingFor(OffsetRange lost, JournalView journal) {
+        PieceTransactions row = PartitionTransactions.of(journal).row(lost.partitionId());
+        SortedMap<Long, Marker> markers = new TreeMap<>();
+        long from = lost.from();
+        for (Abort abort : row.aborts().listedIn(lost.from(), lost.to()).reversed()) {
+            if (abort.markerOffset() < lost.to()) {
+                if (from < abort.markerOffset()) {
+                    markers.put(
+                            abort.markerOffset(),
+                            placeholder(row, from, abort.markerOffset()).toMarker());
+                }
+                from = abort.markerOffset() + 1;
+                // No reader looks at its epoch.
+                markers.put(from, new Marker(abort.producerId(), 0, false));
+            }
+        }
+        if (from < lost.to()) {
+            markers.put(lost.to(), placeholder(row, from, lost.to()).toMarker());
+        }
+        return markers;
+    }
+
+    private static Placeholder placeholder(PieceTransactions row, long from, long to) {
+        if (row.aborts().unlisted().overlaps(from, to)) {
+            return Placeholder.MAY_HIDE_AN_ABORT;
+        }
+        return row.firstUnstableOffset() >= to
+                        && row.aborts().listedIn(from, to).isEmpty()
+                ? Placeholder.AMONG_COMMITS
+                : Placeholder.PLAIN;
     }
 }

@@ -48,6 +48,8 @@ final class FetchPartitionResult {
     @Nullable
     TransactionalRecords transactions;
 
+    private boolean endsInALoss;
+
     FetchPartitionResult(FetchCursor cursor, boolean readsCommitted) {
         this.readsCommitted = readsCommitted;
         this.cursor = cursor;
@@ -82,10 +84,20 @@ final class FetchPartitionResult {
             // A cleaning has ended within this batch, or packed it anew. Clients would deliver the overlap again.
             StoredBatch.cutAt(batches, 0);
         } else if (readsCommitted) {
-            // An abort's marker may have been lost in a gap, and the consumer would keep dropping that producer.
-            long end = transactions != null && batches.getLong(0) > readOffset ? readOffset : stableOffset;
-            StoredBatch.cutAt(batches, end);
+            // An abort's marker may have been lost there, and the consumer would keep dropping that producer.
+            boolean followsALoss = endsInALoss || (transactions != null && batches.getLong(0) > readOffset);
+            StoredBatch.cutAt(batches, followsALoss ? readOffset : Math.min(stableOffset, endOfFirstLoss(batches)));
         }
+    }
+
+    private static long endOfFirstLoss(ByteBuf batches) {
+        for (int at = 0; at < batches.writerIndex(); at += StoredBatch.sizeAt(batches, at)) {
+            var batch = new StoredBatch(batches, at);
+            if (batch.mayHideAnAbort()) {
+                return batch.endOffset();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Takes over a buffer of whole batches. */
@@ -99,6 +111,7 @@ final class FetchPartitionResult {
                 transactions.note(batch.producerId(), batch.baseOffset());
             }
             readOffset = batch.endOffset();
+            endsInALoss = readsCommitted && batch.mayHideAnAbort();
         }
         // More may have been committed since the partition's end was read, and no record may lie beyond that end.
         nextOffset = Math.max(nextOffset, readOffset);
@@ -110,6 +123,7 @@ final class FetchPartitionResult {
 
     void discardRecords() {
         transactions = null;
+        endsInALoss = false;
         if (records != null) {
             records.release();
             records = null;
