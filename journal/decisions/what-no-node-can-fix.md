@@ -12,7 +12,6 @@ A known issue may stay only if a real attempt has failed, or no fix is possible.
 | [A revoked login on a cut-off node](../bugs/security/a-revocation-that-a-node-cannot-hear.md) | The node sees the same silence whether the controllers have stopped, or have revoked a login beyond a cut. It is promised to go on serving in the first case. |
 | [Listings of groups](../bugs/groups/listing-leaves-groups-out.md#what-cant-be-done) | A client that joins the nodes' answers needs each group in exactly one of them, and no request says which nodes it asks. |
 | [An abandoned request](../bugs/reads/an-abandoned-request-takes-effect-late.md) | A request that was delayed, and whose hang-up was lost, has the bytes of one that was just sent. Requests carry no time, and a node can't ask a client anything. |
-| An idle group across a loss that 27be2b82 accepted | That release used offsets again, and recorded neither that a commit came before the loss, nor any epoch for such a client. An old commit and a new one are the same number. |
 | Two unreadable ends of a log | The third replica may be whole, or an old copy whose only disproof is in those sectors. [Going on](../bugs/storage/a-bad-sector-at-start.md) loses acknowledged messages in the second case. |
 | Another program takes the disks | A move ends by a flushed write, and such a disk takes none. Any reserve is finite. |
 | [A retry over a day late](../bugs/producers/a-live-producer-forgotten.md) | Telling it from a new batch takes a row for every producer there has ever been, also for a tenant that retains nothing. |

@@ -15,6 +15,7 @@ import quire.groups.api.MembershipApis;
 import quire.groups.api.OffsetCommitApi;
 import quire.groups.api.OffsetDeleteApi;
 import quire.groups.api.OffsetFetchApi;
+import quire.groups.api.ReusedOffsets;
 import quire.groups.api.ShardListings;
 import quire.groups.api.ShareOffsetApis;
 import quire.groups.api.TransactionAdminApis;
@@ -61,12 +62,17 @@ public final class Groups implements AutoCloseable {
         broker.answerWith(
                 ShardListings.KIND,
                 in -> WatchedFuture.completedFuture(in).thenComposeAsync(listings::answer, coordinator.worker()));
+        var reusedOffsets = new ReusedOffsets(broker);
+        broker.answerWith(
+                ReusedOffsets.KIND,
+                in -> WatchedFuture.completedFuture(in)
+                        .thenComposeAsync(_ -> reusedOffsets.answer(in, coordinator.worker()), coordinator.worker()));
         var commits = new OffsetCommitApi(broker, coordinator);
         specs = Stream.of(
                         List.of(
                                 new FindCoordinatorApi(broker, frontDoor).spec(),
                                 commits.spec(),
-                                new OffsetFetchApi(broker, coordinator).spec(),
+                                new OffsetFetchApi(broker, coordinator, reusedOffsets).spec(),
                                 new OffsetDeleteApi(broker, coordinator).spec()),
                         new MembershipApis(broker, coordinator).specs(),
                         new TransactionApis(broker).specs(),

@@ -46,17 +46,19 @@ import quire.kafka.spec.RequiredAccess;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
-/** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
+/** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request, but for {@link ReusedOffsets}. */
 public final class OffsetFetchApi {
     /** In a reply, without its metadata. */
     private static final int PARTITION_BYTES = 20;
 
     private final Broker broker;
     private final Coordinator coordinator;
+    private final ReusedOffsets reusedOffsets;
 
-    public OffsetFetchApi(Broker broker, Coordinator coordinator) {
+    public OffsetFetchApi(Broker broker, Coordinator coordinator, ReusedOffsets reusedOffsets) {
         this.broker = broker;
         this.coordinator = coordinator;
+        this.reusedOffsets = reusedOffsets;
     }
 
     public ApiSpec spec() {
@@ -94,6 +96,7 @@ public final class OffsetFetchApi {
                         context,
                         groupsOf(request, version),
                         group -> fetch(context, group, request.requireStable(), budget)
+                                .thenCompose(stored -> reusedOffsets.moveBack(context, stored))
                                 .thenApply(StoredCommits::asCommitted)
                                 .exceptionally(failure ->
                                         OffsetFetchResponse.groupError(group, Errors.forException(failure), version)))

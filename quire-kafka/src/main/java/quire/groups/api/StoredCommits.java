@@ -42,6 +42,11 @@ final class StoredCommits {
         return group;
     }
 
+    /** In format 8, the number in a missing epoch's place gives the partition's epoch at the commit. 0 if it isn't known. */
+    static int latestEpochRead(int stored) {
+        return stored >= 0 ? stored : stored < ZEROS_END ? stored - Integer.MIN_VALUE : NO_EPOCH - stored;
+    }
+
     private static String withoutStamp(String stored) {
         return stored.contains(STAMP_START) ? STAMP.matcher(stored).replaceFirst("") : stored;
     }

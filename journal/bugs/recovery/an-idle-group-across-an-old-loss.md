@@ -1,0 +1,19 @@
+# An idle group skipped messages after a loss that 27be2b82 accepted
+<!-- index: Recovery from a loss | its stored commit has an epoch after all, so the coordinator asks where that ended -->
+
+**Found by** a reading of the upgrade's steps. It was listed as a known issue.
+
+**How it showed.** A group had committed offset 5. Release 27be2b82 accepted a loss from offset 2 on, and gave those offsets to new messages. The cluster was upgraded before the group resumed, and it went on from 5.
+
+**Cause.** That release's coordinator [moved such commits back](consumers-without-epochs-after-a-loss.md). The code went once losses no longer reused offsets, but the old commits stayed.
+
+**A wrong guess.** It was held that no fix exists, since a client without epochs leaves nothing to tell an old commit from a new one. But 27be2b82 stored the partition's epoch in the missing one's place, and later releases only hid it.
+
+**Fix.** `ReusedOffsets` asks the partition's leader where the commit's epoch ended, and answers with that if it is lower. The stored commit stays. An upgrade from that release stops all nodes, so the rest of the old code, which recalled
+running members, isn't brought back.
+
+**Cost.** Nothing, unless a cluster's only accepted losses are from that release. There, reading a commit from before the loss waits for the partition's leader. For a partition that has moved, so does one from before its present leader.
+
+**What remains.** Nothing is moved back while the leader runs 0.2.0, or once a later release has accepted a loss too. A commit that lies in that loss's gap must read back as it is.
+
+**Tests.** `OldCommitsTest.anIdleGroupResumes…` and the two after it.
