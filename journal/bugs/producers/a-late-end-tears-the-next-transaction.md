@@ -20,7 +20,16 @@ The narrower rule still failed 7 commits of twelve busy kafkajs producers in an 
 | Close it if none of the aborted transaction's batches had come | Built, and undone. A batch that was refused as too large looks the same. In an independent test, kafkajs's retries then lost 4 and repeated 21 of 588 committed messages |
 | **Close it if the producer has written on a newer one** | Chosen. Nobody waits on such a connection |
 
-**Left.** A late write passes if it comes ahead of the next transaction's own, or to a node that didn't hear of the abort. Byte for byte, and by its connection, it is then an ordinary
-first write. kafkajs is safe from the first case: it takes the sequence back, so its own write is refused.
+**After a change of leader.** The likeliest late write waits at a leader that froze, which therefore never hears of the abort. So a leader now doubts in the same way each connection that is older than its leadership,
+or than the first write that it saw from that producer. It keeps a row for every older client's partition, up to 8 MiB.
+
+**Left.** A late write passes if it is the first of the next transaction to reach that node. Byte for byte, and by its connection, it is then an ordinary first write.
+kafkajs takes the sequence back, so its own write is then refused, and it doesn't commit both.
+
+| Option for that | Why not |
+|---|---|
+| Raise the epoch at each abort | The older EndTxn's reply can't tell the client, which would be fenced |
+| Compare the batch's timestamp with the abort's time | Applications choose their timestamps |
+| Hold the write until its connection shows life | A live client is silent too, until it has its answer |
 
 **Tests.** In `TransactionTest`: `aLateCopyOf…`, `aCoordinatorThatWasAway…`, `aLateWriteDoesNotFollow…` and `anOlderClientKeepsItsConnection…`. The other two `aLateWrite…` show what is left, and are expected to fail.

@@ -29,7 +29,7 @@ final class TransactionalWrites {
     boolean holdUntilOpen(ProducedBatch write, Consumer<ProducedBatch> submitAgain) {
         TransactionGate.Applicant applicant = applicantOf(write);
         if (olderClientsConnection(write) instanceof ProducerConnection connection) {
-            gate.lateWrites().noteWrite(write.route().partitionId(), applicant.producer(), connection.openedNanos());
+            gate.noteWrite(write.route().partitionId(), applicant.producer(), connection.openedNanos());
         }
         if (gate.openFor(write.pieceId(), applicant.producer()) != null && !gate.isHolding(applicant, write.route())) {
             return false;
@@ -76,9 +76,8 @@ final class TransactionalWrites {
     /** For any new batch. If it may belong to an aborted transaction, its connection must close. A client that still wants it sends it again. */
     void closeIfLate(ProducedBatch write) {
         if (olderClientsConnection(write) instanceof ProducerConnection connection
-                && gate.lateWrites()
-                        .mayBeLate(
-                                write.route().partitionId(), applicantOf(write).producer(), connection.openedNanos())) {
+                && gate.mayBeLate(
+                        write.route().partitionId(), applicantOf(write).producer(), connection.openedNanos())) {
             connection.close();
         }
     }

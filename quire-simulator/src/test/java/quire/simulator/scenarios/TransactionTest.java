@@ -435,6 +435,36 @@ class TransactionTest {
     }
 
     @Test
+    void aLateWriteDoesNotFollowTheNextTransactionsOwnThoughItsLeaderWasAwayAtTheAbort() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        ProducerConnection cutOff = connect();
+        Attempt.Content givenUp = till.batch("cancelled", 2);
+        whileTheLeaderIsAway(() -> abortAfterOneWrite(till, connect()));
+        orders.produceOn(connect(), till.batch("ordered", 1)).awaitAcknowledged();
+
+        assertThat(orders.produceOn(cutOff, givenUp).awaitOutcome()).isNotEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void anOlderClientKeepsItsConnectionThroughAHandBack() {
+        TransactionalProducer till = start("till", Protocol.OLDER);
+        ProducerConnection connection = connect();
+        whileTheLeaderIsAway(() -> abortAfterOneWrite(till, connect()));
+
+        assertThat(orders.produceOn(connection, till.batch("ordered", 1)).awaitOutcome())
+                .isEqualTo(Outcome.OK);
+    }
+
+    private void whileTheLeaderIsAway(Runnable story) {
+        SimulatedNode leader = orders.leader();
+        leader.setDuty(NodeInfo.Duty.MAINTENANCE);
+        cluster.runUntil(() -> orders.isServed() && orders.leader() != leader, ofSeconds(10));
+        story.run();
+        leader.setDuty(NodeInfo.Duty.NORMAL);
+        cluster.runUntil(() -> orders.isServed() && orders.leader() == leader, ofSeconds(60));
+    }
+
+    @Test
     void anOlderClientKeepsItsConnectionThroughAnOrdinaryAbort() {
         TransactionalProducer till = start("till", Protocol.OLDER);
         ProducerConnection connection = connect();

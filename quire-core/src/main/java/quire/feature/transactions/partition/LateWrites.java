@@ -11,10 +11,12 @@ import quire.feature.transactions.protocol.ProducerSession;
  * producer's next one, if that has the same epoch. Only a connection from before the abort can carry such a write. It is doubted once the
  * producer has written to the partition on a newer one. Closing it any sooner could hit a live connection, and kafkajs loses and repeats
  * messages when it retries.
+ *
+ * <p>A node hears only of the aborts that it carries out. So there may have been one just before it began to lead, or first met the producer.
  */
-public final class LateWrites {
-    /** About 4 MiB. */
-    private static final int MAX_WRITERS = 1 << 15;
+final class LateWrites {
+    /** About 8 MiB. */
+    private static final int MAX_WRITERS = 1 << 16;
 
     private record Writer(long partitionId, long producerId, int epoch) {}
 
@@ -22,7 +24,7 @@ public final class LateWrites {
         long serial = Long.MIN_VALUE;
         long nanos;
 
-        /** When the newest connection was opened that has carried a write since the first abort, if any has. */
+        /** When the newest connection was opened that has carried a write, if any has. */
         @Nullable
         Long currentFromNanos;
 
@@ -41,26 +43,33 @@ public final class LateWrites {
         }
         last.serial = abort.serial();
         last.nanos = nowNanos;
+        remember(writer, last);
+    }
 
+    void noteWrite(long partitionId, ProducerSession producer, long openedNanos, long nowNanos) {
+        var writer = new Writer(partitionId, producer.producerId(), producer.epoch());
+        LastAbort last = oldestFirst.get(writer);
+        if (last == null) {
+            last = new LastAbort();
+            last.nanos = nowNanos;
+        }
+        if (!last.isSuperseded(openedNanos)) {
+            last.currentFromNanos = openedNanos;
+        }
+        remember(writer, last);
+    }
+
+    private void remember(Writer writer, LastAbort last) {
         oldestFirst.putLast(writer, last);
         if (oldestFirst.size() > MAX_WRITERS) {
             oldestFirst.pollFirstEntry();
         }
     }
 
-    public void noteWrite(long partitionId, ProducerSession producer, long openedNanos) {
-        if (lastAbort(partitionId, producer) instanceof LastAbort last && !last.isSuperseded(openedNanos)) {
-            last.currentFromNanos = openedNanos;
-        }
-    }
-
-    public boolean mayBeLate(long partitionId, ProducerSession producer, long openedNanos) {
-        return lastAbort(partitionId, producer) instanceof LastAbort last
-                && openedNanos - last.nanos < 0
+    boolean mayBeLate(long partitionId, ProducerSession producer, long openedNanos, long leadsSinceNanos) {
+        return oldestFirst.get(new Writer(partitionId, producer.producerId(), producer.epoch()))
+                        instanceof LastAbort last
+                && (openedNanos - last.nanos < 0 || openedNanos - leadsSinceNanos < 0)
                 && last.isSuperseded(openedNanos);
-    }
-
-    private @Nullable LastAbort lastAbort(long partitionId, ProducerSession producer) {
-        return oldestFirst.get(new Writer(partitionId, producer.producerId(), producer.epoch()));
     }
 }

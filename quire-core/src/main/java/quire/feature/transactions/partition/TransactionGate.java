@@ -62,6 +62,7 @@ public final class TransactionGate {
     private final ControlLog log;
     private final TransactionWriter writer;
     private final LateWrites lateWrites;
+    private final long leadsSinceNanos;
     private final Map<Lane, List<HeldWrite>> held = new LinkedHashMap<>();
     private final SequencedMap<Applicant, List<Route>> unasked = new LinkedHashMap<>();
     private final Map<Long, List<Question>> askedByProducer = new HashMap<>();
@@ -71,10 +72,16 @@ public final class TransactionGate {
         this.log = log;
         this.writer = writer;
         this.lateWrites = lateWrites;
+        this.leadsSinceNanos = node.elapsedNanos();
     }
 
-    public LateWrites lateWrites() {
-        return lateWrites;
+    /** For each write of an older client. See {@link LateWrites}. */
+    public void noteWrite(long partitionId, ProducerSession producer, long connectedNanos) {
+        lateWrites.noteWrite(partitionId, producer, connectedNanos, node.elapsedNanos());
+    }
+
+    public boolean mayBeLate(long partitionId, ProducerSession producer, long connectedNanos) {
+        return lateWrites.mayBeLate(partitionId, producer, connectedNanos, leadsSinceNanos);
     }
 
     /** The transaction that the producer's batch would now be part of, or null if it must be {@linkplain #hold held}. */
