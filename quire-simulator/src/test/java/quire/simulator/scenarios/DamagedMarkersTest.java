@@ -56,18 +56,6 @@ class DamagedMarkersTest extends OneJournalStory {
     }
 
     @Test
-    void aCommitWithoutItsMarkerStaysVisibleHoweverManyAbortsFollow() {
-        abortMany();
-        transact("ordered", true);
-        transactAndStrikeTheMarker("paid", true);
-
-        acceptTheLossOfWhatIsStruck();
-        abortMany();
-
-        assertThat(committed()).containsExactly("ordered", "paid");
-    }
-
-    @Test
     void anUnlistedAbortWithoutItsMarkerStaysHidden() {
         transact("ordered", true);
         transactAndStrikeTheMarker("cancelled", false);

@@ -22,6 +22,7 @@ import quire.model.entry.Abort;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Marker;
+import quire.model.entry.Placeholder;
 
 /** An index and a scan together, on random logs of one message to a batch. */
 class AbortScanTest {
@@ -45,6 +46,13 @@ class AbortScanTest {
             index = index.listingFewerThan(16).with(new Abort(producerId, offsets.getFirst(), log.size()));
         }
         append(new Marker(producerId, 0, commits).toBatch());
+    }
+
+    private void abortMany(long producerId) {
+        for (int i = 0; i < 50; i++) {
+            IntStream.range(0, 10).forEach(_ -> write(producerId));
+            end(producerId, false);
+        }
     }
 
     private void append(BatchBytes batch) {
@@ -145,5 +153,16 @@ class AbortScanTest {
         IntStream.of(0, 2, 3).forEach(offset -> scan.add(log.get(offset), range, index));
 
         assertThat(scan.take(range)).containsExactly(new Abort(1, 0, 1));
+    }
+
+    @Test
+    void aCommitWhoseMarkerWasLostIsNotJoinedToItsProducersNextAbort() {
+        abortMany(1);
+        write(1);
+        open.clear();
+        append(Placeholder.AMONG_COMMITS.toMarker().toBatch());
+        abortMany(1);
+
+        assertThat(hiddenFrom(0, 7)).isEqualTo(aborted);
     }
 }
