@@ -1,6 +1,7 @@
 package quire.feature.producers;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import quire.model.PieceIds;
 import quire.model.RetryStyle;
@@ -42,6 +43,9 @@ public final class Producers implements JournalStateMachine {
 
     /** What the last entry said of the batch that is to follow it. */
     private long nextFingerprint = RetryStyle.NO_FINGERPRINT;
+
+    /** For the changes that leave the piece itself as it was. */
+    private LongConsumer onRowsChanged = _ -> {};
 
     private Producers(JournalView journal) {
         this.journal = journal;
@@ -89,14 +93,19 @@ public final class Producers implements JournalStateMachine {
         switch (entry.payload()) {
             case ProducerEntry.NextFingerprint(long fingerprint) -> nextFingerprint = fingerprint;
             case ProducerEntry.ExpireProducers(var cutoffs, var archived) -> {
-                table.expire(cutoffs, key -> change(key.partitionId(), row -> row.including(key.producerId())));
+                table.expire(cutoffs, key -> {
+                    change(key.partitionId(), row -> row.including(key.producerId()));
+                    onRowsChanged.accept(key.partitionId());
+                });
                 for (ProducerArchiveRange stretch : archived) {
                     dropExpired(stretch.archive().pieceId(), entry.timeMillis());
                     change(stretch.archive().pieceId(), row -> row.with(stretch));
                 }
             }
-            case ProducerEntry.RestoreProducer(long pieceId, ProducerRow producer) ->
+            case ProducerEntry.RestoreProducer(long pieceId, ProducerRow producer) -> {
                 adopt(pieceId, producer, entry, 0);
+                onRowsChanged.accept(pieceId);
+            }
             default -> {}
         }
     }
@@ -132,6 +141,11 @@ public final class Producers implements JournalStateMachine {
         if (!after.equals(forgottenBy(pieceId))) {
             forgotten.put(pieceId, after);
         }
+    }
+
+    @Override
+    public void reportChangedPieces(LongConsumer onChange) {
+        onRowsChanged = onChange;
     }
 
     @Override
