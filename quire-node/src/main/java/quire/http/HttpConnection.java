@@ -72,7 +72,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         var _ = WatchedFuture.completedFuture(request)
                 .thenCompose(asked -> answer(asked, context))
                 .exceptionally(HttpConnection::explain)
-                .thenAccept(response -> send(response, wantsBody, isFromAScript, context))
+                // On the loop, which refuses it if the node is stopping.
+                .thenAcceptAsync(response -> send(response, wantsBody, isFromAScript, context), context.executor())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         context.close();

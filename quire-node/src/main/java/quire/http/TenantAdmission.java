@@ -45,6 +45,13 @@ final class TenantAdmission {
             use.open--;
             open--;
         });
-        var _ = work.whenComplete((_, _) -> release.run());
+        var _ = work.whenComplete((_, _) -> {
+            if (connection.eventLoop().inEventLoop()) {
+                release.run();
+            } else {
+                // A loop that has stopped refuses a task quietly, but logs an error for a listener.
+                connection.eventLoop().execute(release);
+            }
+        });
     }
 }
