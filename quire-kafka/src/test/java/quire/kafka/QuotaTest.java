@@ -353,7 +353,7 @@ class QuotaTest {
             allowance.oweForRead(open.broker.createTopic("ample.orders", 1), BATCH_BYTES);
             allowance.oweForRead(open.broker.createTopic("scant.orders", 1), BATCH_BYTES);
 
-            assertThat(allowance.waitMillis(ApiKeys.FETCH)).isBetween(ALMOST_LONGEST_DEBT, LONGEST_DEBT);
+            assertThat(allowance.fetchHoldMillis()).isBetween(ALMOST_LONGEST_DEBT, LONGEST_DEBT);
         }
     }
 
@@ -430,12 +430,12 @@ class QuotaTest {
         var greedy = new ConnectionAllowance(node.server.accounts());
         held.tryConnect("acme");
         greedy.oweForRead(orders, 3000);
-        int met = held.waitMillis(ApiKeys.FETCH);
+        int met = held.fetchHoldMillis();
 
         greedy.oweForRead(orders, 1_000_000);
 
         assertThat(met).isBetween(1, 2000);
-        assertThat(held.waitMillis(ApiKeys.FETCH)).isLessThanOrEqualTo(met);
+        assertThat(held.fetchHoldMillis()).isLessThanOrEqualTo(met);
     }
 
     @Test
@@ -447,7 +447,7 @@ class QuotaTest {
         allowance.chargeSearch(orders, 1L << 30);
         allowance.chargeInflation(1L << 30, 1000);
 
-        assertThat(List.of(allowance.waitMillis(ApiKeys.FETCH), allowance.waitMillis(ApiKeys.PRODUCE)))
+        assertThat(List.of(allowance.fetchHoldMillis(), allowance.waitMillis(ApiKeys.PRODUCE)))
                 .allMatch(millis -> millis > ALMOST_LONGEST_DEBT && millis <= LONGEST_DEBT);
     }
 

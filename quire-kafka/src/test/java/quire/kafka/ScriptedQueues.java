@@ -24,6 +24,7 @@ public final class ScriptedQueues implements QueueDesk {
     public final List<QueueOrder> orders = new CopyOnWriteArrayList<>();
     public final List<Long> tickets = new CopyOnWriteArrayList<>();
     public final List<Acknowledgement> acknowledgements = new CopyOnWriteArrayList<>();
+    public final AtomicInteger claims = new AtomicInteger();
     public final AtomicInteger departures = new AtomicInteger();
     public volatile QueueResult resultOfOrders = QueueResult.OK;
     public volatile boolean dropsTimeOut;
@@ -38,6 +39,7 @@ public final class ScriptedQueues implements QueueDesk {
 
     @Override
     public void claim(QueueWorker worker, Claim claim) {
+        claims.incrementAndGet();
         if (!claim.mayWait()) {
             claim.withdraw();
         }

@@ -1,10 +1,14 @@
 package quire.kafka.net;
 
+import java.util.concurrent.TimeUnit;
+
 /** One connection's use of one API: its endpoint, and the requests that it has outstanding. */
 final class ApiChannel {
     final ApiRoute route;
     final Endpoint endpoint;
     private int unanswered;
+    private long pausedAtNanos;
+    private long pauseMillis;
 
     ApiChannel(Connection connection, ApiRoute route) {
         this.route = route;
@@ -15,7 +19,22 @@ final class ApiChannel {
         return unanswered >= route.cost().maxUnanswered();
     }
 
+    void pause(long millis) {
+        pausedAtNanos = System.nanoTime();
+        pauseMillis = millis;
+    }
+
+    /** What is left of its pause, were that no longer than so. */
+    int pauseMillisLeft(int mostMillis) {
+        if (pauseMillis == 0) {
+            return 0;
+        }
+        long passedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - pausedAtNanos);
+        return (int) Math.max(0, Math.min(pauseMillis, mostMillis) - passedMillis);
+    }
+
     void started() {
+        pauseMillis = 0;
         unanswered++;
     }
 

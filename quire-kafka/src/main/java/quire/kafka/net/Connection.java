@@ -53,6 +53,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int RECHECK_REPLIES_MILLIS = 50;
 
+    /** A heartbeat may be stuck behind a paused request. They are usually 3 s apart, and a session may be as short as 6 s. */
+    private static final int MEMBERS_PAUSE_MILLIS = 2000;
+
     /** Longer than a stock producer's back-off. */
     private static final int SPARED_SECONDS = 4;
 
@@ -366,13 +369,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /**
-     * Returns true if the tenant is over a quota, or has too many replies unread. Some clients ignore the throttle time in
-     * replies, so a quota is enforced by leaving requests unread.
+     * Returns true if the lane is paused, or the tenant is over a quota or has too many replies unread. Some clients ignore
+     * the throttle time in replies, so a quota is enforced by leaving requests unread.
      */
     private boolean throttle(ApiChannel lane) {
         // Strangers have one share between them, and must not be able to stop each other's logins.
         boolean repliesPileUp = allowance.isTenants() && share.replies().isFull();
-        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : lane.route.waitMillis(allowance);
+        int pauseMillis = lane.pauseMillisLeft(intake.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
+        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, lane.route.waitMillis(allowance));
         if (waitMillis > 0) {
             loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
             dropIfAbandoned();

@@ -244,9 +244,11 @@ public final class InFlightRequest {
     }
 
     private void noteRefusals(ApiMessage response, short version, int bytes) {
-        int throttleMillis = lane.route.waitMillis(allowance());
+        int throttleMillis = debtMillis();
         if (throttleMillis > 0) {
-            ThrottleNotice.add(response, version, throttleMillis);
+            // A worker would send nothing for that long, not even its acknowledgements.
+            boolean isWorker = header.apiKey() == ApiKeys.SHARE_FETCH;
+            ThrottleNotice.add(response, version, isWorker ? lane.route.waitMillis(allowance()) : throttleMillis);
             loop().counters.throttled.increment();
         }
         if (allowance().isTenants()) {
@@ -307,10 +309,20 @@ public final class InFlightRequest {
         connection.hold(false);
     }
 
-    /** Runs the task on the loop, once the debt that holds up such requests is paid or the client has gone. */
+    /** Leaves the connection's next request of this kind unread for up to so long. */
+    public void pauseItsKind(long millis) {
+        lane.pause(millis);
+    }
+
+    private int debtMillis() {
+        boolean isFetch = header.apiKey() == ApiKeys.FETCH || header.apiKey() == ApiKeys.SHARE_FETCH;
+        return Math.max(lane.route.waitMillis(allowance()), isFetch ? allowance().fetchHoldMillis() : 0);
+    }
+
+    /** Runs the task on the loop, once the debt that holds up such requests is paid, or no answer is awaited any more. */
     public void afterDebt(Runnable task) {
-        int waitMillis = lane.route.waitMillis(allowance());
-        if (waitMillis == 0 || isAbandoned()) {
+        int waitMillis = isFinished() || isAbandoned() ? 0 : debtMillis();
+        if (waitMillis == 0) {
             task.run();
         } else {
             loop().alarms()

@@ -1,5 +1,7 @@
 package quire.kafka.net;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +23,14 @@ import quire.kafka.screen.ExcessiveRequestException;
 final class RequestReader {
     private static final RequestHeader BARE_SASL = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
 
+    private static final Set<ApiKeys> FROM_MEMBERS = EnumSet.of(
+            ApiKeys.JOIN_GROUP, ApiKeys.HEARTBEAT, ApiKeys.CONSUMER_GROUP_HEARTBEAT, ApiKeys.STREAMS_GROUP_HEARTBEAT);
+
     private final Connection connection;
     private final RequestBuffer inbox;
     private final List<ApiChannel> lanes = new ArrayList<>(2);
     private final Runnable retry;
+    private boolean servesAMember;
 
     /** Both are for the frame at the front of the inbox. */
     private RequestMemory.@Nullable Reservation memory;
@@ -60,8 +66,14 @@ final class RequestReader {
                 return lanes.get(i);
             }
         }
+        servesAMember |= FROM_MEMBERS.contains(route.key());
         lanes.add(new ApiChannel(connection, route));
         return lanes.getLast();
+    }
+
+    /** Whether a group's member keeps its session alive over this connection. */
+    boolean servesAMember() {
+        return servesAMember;
     }
 
     boolean expectsSilence() {

@@ -137,9 +137,12 @@ public final class ConnectionAllowance {
 
     /**
      * How many bytes of the topic a reply may gather: what leaves its tenant a second in debt. A reply's first batch may
-     * exceed that, unless this is {@link #OVERDRAWN}.
+     * exceed that, unless this is {@link #OVERDRAWN}, as it also is until {@link #fetchHoldMillis} is over.
      */
     public int readRoom(Topic topic) {
+        if (isHoldingFetch && fetchHoldMillis() > 0) {
+            return OVERDRAWN;
+        }
         int room = isMetered() ? accountOf(topic).readRoom() : Integer.MAX_VALUE;
         if (room == OVERDRAWN) {
             watchReads(accountOf(topic));
@@ -200,7 +203,8 @@ public final class ConnectionAllowance {
 
     /**
      * For a topic that a Produce or Fetch request names. True if its tenant has a debt that the request has yet to wait
-     * for, because the connection is new or was last charged to another. {@link #waitMillis} tells of it from now on.
+     * for, because the connection is new or was last charged to another. {@link #waitMillis} or {@link #fetchHoldMillis}
+     * tells of it from now on.
      */
     public boolean takeOnDebt(ApiKeys key, @Nullable Topic topic) {
         Account account = topic == null ? null : accounts.find(topic.tenant());
@@ -216,16 +220,18 @@ public final class ConnectionAllowance {
         return false;
     }
 
-    /** A debt for writing holds up only writes, and one for reading only reads, so heartbeats get through. */
+    /** How long such a request is left unread. A debt for writing holds up only writes. */
     public int waitMillis(ApiKeys key) {
-        int forBytes = key == ApiKeys.PRODUCE
-                ? debt(writer, Quota.BYTES_IN)
-                : key == ApiKeys.FETCH || key == ApiKeys.SHARE_FETCH ? fetchHoldMillis() : 0;
+        int forBytes = key == ApiKeys.PRODUCE ? debt(writer, Quota.BYTES_IN) : 0;
         return Math.max(forBytes, debt(own, Quota.REQUESTS));
     }
 
-    /** A fetch waits only for the debt that it first met, or its tenant's other consumers could hold it up for ever. */
-    private int fetchHoldMillis() {
+    /**
+     * How long this connection's fetches get no messages. They are still read, since acknowledgements come in them, and
+     * heartbeats behind them. They wait only for the debt that they first met, or their tenant's other consumers could hold
+     * them up for ever.
+     */
+    public int fetchHoldMillis() {
         int debtMillis = debt(reader, Quota.BYTES_OUT);
         if (debtMillis == 0) {
             isHoldingFetch = false;

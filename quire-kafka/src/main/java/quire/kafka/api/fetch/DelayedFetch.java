@@ -41,7 +41,9 @@ final class DelayedFetch implements Runnable {
         PARKED,
         /** Will look again later in this turn, when all the news of one commit has come. */
         WOKEN,
-        /** Waiting for a debt to be paid, the disk, a sync or a confirmation. Each takes a bounded time, so the deadline waits too. */
+        /** Its tenant has read too much. If it is hurried meanwhile, it is answered without messages. */
+        IN_DEBT,
+        /** Waiting for the disk, a sync or a confirmation. Each takes a bounded time, so the deadline waits too. */
         BUSY,
         ENDED
     }
@@ -106,16 +108,17 @@ final class DelayedFetch implements Runnable {
         readsCommitted = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     }
 
-    void start(boolean isInDebt) {
-        if (!isInDebt) {
+    void start() {
+        // Cursors that the node can't afford aren't kept for as long as a debt may last.
+        if (exchange.allowance().fetchHoldMillis() == 0 || !keepCursors) {
             look();
             return;
         }
-        become(State.BUSY);
+        become(State.IN_DEBT);
         exchange.afterDebt(() -> {
-            if (state == State.BUSY && !exchange.isAbandoned()) {
+            if (state == State.IN_DEBT && !exchange.isAbandoned()) {
                 look();
-            } else if (state == State.BUSY) {
+            } else if (state == State.IN_DEBT) {
                 abandon();
             }
         });
@@ -145,7 +148,7 @@ final class DelayedFetch implements Runnable {
 
     private void stopWaitingForMessages() {
         immediate = true;
-        if (state == State.PARKED) {
+        if (state == State.PARKED || state == State.IN_DEBT) {
             look();
         }
     }

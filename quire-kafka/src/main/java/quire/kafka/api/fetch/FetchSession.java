@@ -19,7 +19,6 @@ import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ConsumerProfile;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
-import quire.kafka.net.LongPollTimers;
 import quire.kafka.quota.ConnectionAllowance;
 
 /**
@@ -101,7 +100,8 @@ final class FetchSession implements Endpoint {
             startAnywhereIfDue();
         }
         poll = new DelayedFetch(this, exchange, request, id, full, affordable);
-        poll.start(takesOnDebt(exchange.allowance(), request));
+        takeOnDebts(exchange.allowance(), request);
+        poll.start();
         if (expectsNewPartition) {
             expectsNewPartition = false;
             hurry();
@@ -120,14 +120,12 @@ final class FetchSession implements Endpoint {
         }
     }
 
-    private boolean takesOnDebt(ConnectionAllowance payer, FetchRequestData request) {
-        boolean any = false;
+    private void takeOnDebts(ConnectionAllowance payer, FetchRequestData request) {
         if (payer.followsTopics()) {
             for (var topic : request.topics()) {
-                any |= payer.takeOnDebt(ApiKeys.FETCH, directory.topic(topic.topic(), topic.topicId()));
+                payer.takeOnDebt(ApiKeys.FETCH, directory.topic(topic.topic(), topic.topicId()));
             }
         }
-        return any;
     }
 
     private static int checkAndCountPartitions(FetchRequestData request) {
@@ -299,13 +297,8 @@ final class FetchSession implements Endpoint {
     void pollEnded(InFlightRequest exchange, boolean keepCursors) {
         poll = null;
         if (!keepCursors) {
-            // Its next request waits in its socket, where it takes none of the node's memory.
-            exchange.holdOthersBack();
-            exchange.loop()
-                    .alarms()
-                    .set(
-                            new LongPollTimers.Alarm(exchange::letOthersStart),
-                            allowance.reserveRelisting(cursors.size(), System.nanoTime()));
+            // Its next fetch waits in its socket, where it takes none of the node's memory.
+            exchange.pauseItsKind(allowance.reserveRelisting(cursors.size(), System.nanoTime()));
             clear();
         }
     }

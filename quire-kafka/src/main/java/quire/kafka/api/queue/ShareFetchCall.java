@@ -121,8 +121,13 @@ final class ShareFetchCall {
                 refused.put(partition, location.error());
             }
         }
-        if (partitionIds.isEmpty()) {
+        boolean isInDebt = call.allowance().fetchHoldMillis() > 0;
+        if (partitionIds.isEmpty() || (isInDebt && !(mayWait && refused.isEmpty()))) {
             replyWithoutMessages(false);
+            return;
+        }
+        if (isInDebt) {
+            claimAfterDebt();
             return;
         }
         call.noteServed();
@@ -138,6 +143,16 @@ final class ShareFetchCall {
         claim = next;
         then(next.grant(), this::read);
         sessions.desk.claim(session.worker, next);
+    }
+
+    /** For no longer than it would wait for messages, since its worker can acknowledge nothing here meanwhile. */
+    private void claimAfterDebt() {
+        int holdMillis = mayWait ? call.allowance().fetchHoldMillis() : 0;
+        if (holdMillis > 0) {
+            var _ = loop.after(Math.min(holdMillis, BACKOFF_MILLIS), call.guarded(this::claimAfterDebt));
+        } else {
+            then(Whereabouts.of(session.partitions(), false, view, loop), this::claim);
+        }
     }
 
     private void read(Claim.Grant grant) {

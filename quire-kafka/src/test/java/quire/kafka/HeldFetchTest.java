@@ -1,0 +1,113 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.message.ShareFetchResponseData;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.kafka.cluster.TopicIds;
+import quire.model.metadata.Quota;
+import quire.model.metadata.Topic;
+
+/** What holds a fetch up must not hold up what comes in it, or behind it. */
+class HeldFetchTest {
+    private static final String GROUP = "acme.readers";
+    private static final HeartbeatRequestData HEARTBEAT =
+            new HeartbeatRequestData().setGroupId(GROUP).setMemberId("m");
+    private static final int PARTITIONS = 20_000;
+    private static final byte ACCEPT = 1;
+
+    private final SecureServer node = new SecureServer(
+            new KafkaConfig.Limits(256 << 20, 13 << 20, Duration.ofMinutes(10), Duration.ofSeconds(30)), null);
+    private final Topic orders = node.broker.createTopic("acme.orders", PARTITIONS);
+    private final RawClient client = node.connectAs("acme");
+
+    HeldFetchTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        client.close();
+        node.close();
+    }
+
+    private void oweTwentySeconds() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 4000L));
+        Requests.write(client, orders.name(), 0, Requests.batch("x".repeat(100_000)));
+        client.call(Requests.fetch(orders, 0), FetchResponseData.class);
+    }
+
+    private ShareFetchRequestData shareFetch(int epoch, int maxWaitMillis) {
+        return ShareRequests.fetch(GROUP, TopicIds.of(orders), epoch).setMaxWaitMs(maxWaitMillis);
+    }
+
+    @Test
+    void aWorkerInDebtGetsNoJobsButItsAcceptancesCountAndItIsNotSilenced() {
+        client.call(shareFetch(0, 0), ShareFetchResponseData.class);
+        oweTwentySeconds();
+        ShareFetchRequestData accepting = shareFetch(1, 200);
+        var acceptance = new ShareFetchRequestData.AcknowledgementBatch().setAcknowledgeTypes(List.of(ACCEPT));
+        accepting.topics().forEach(topic -> topic.partitions().forEach(each -> each.setAcknowledgementBatches(List.of(acceptance))));
+
+        ShareFetchResponseData reply = client.call(accepting, ShareFetchResponseData.class);
+
+        assertThat(node.broker.queues.acknowledgements).hasSize(1);
+        assertThat(node.broker.queues.claims).as("claims, with the one before the debt").hasValue(1);
+        assertThat(reply.throttleTimeMs()).isZero();
+    }
+
+    @Test
+    void aWorkerThatWaitsClaimsJobsOnceTheDebtIsPaid() throws IOException {
+        oweTwentySeconds();
+        client.send(shareFetch(0, 60_000));
+        assertThat(client.staysSilentFor(200)).isTrue();
+        assertThat(node.broker.queues.claims).hasValue(0);
+
+        node.setQuotas("acme", Map.of());
+
+        TestServer.await("it claims", () -> node.broker.queues.claims.get() == 1);
+    }
+
+    @Test
+    void aFetchInDebtIsAnsweredEmptyForAHeartbeatBehindIt() {
+        oweTwentySeconds();
+
+        client.send(Requests.fetch(orders, 0));
+        client.send(HEARTBEAT);
+
+        FetchResponseData reply = client.receive(FetchResponseData.class);
+        assertThat(Requests.partitions(reply)).hasSize(1);
+        assertThat(Requests.values(reply)).isEmpty();
+        assertThat(client.receive(HeartbeatResponseData.class).throttleTimeMs()).isZero();
+    }
+
+    @Test
+    void aHeartbeatDoesNotWaitOutTheTurnOfAFetchThatHasNoRoomForASession() {
+        node.setQuotas("acme", Map.of(Quota.PARTITIONS, (long) PARTITIONS, Quota.REQUESTS, 1_000_000L));
+        var ofAll = Requests.fetch(orders, new long[PARTITIONS]).setMaxWaitMs(0);
+        client.call(HEARTBEAT, HeartbeatResponseData.class);
+        // Each makes the line 200 ms longer, up to five seconds.
+        for (int others = 0; others < 60; others++) {
+            try (RawClient other = node.connectAs("acme")) {
+                other.send(ofAll);
+                other.receiveFrame();
+            }
+        }
+        client.call(ofAll, FetchResponseData.class);
+
+        long began = System.nanoTime();
+        client.send(Requests.fetch(orders, 0));
+        client.send(HEARTBEAT);
+        client.receive(FetchResponseData.class);
+        client.receive(HeartbeatResponseData.class);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofMillis(4500));
+    }
+}
