@@ -1,5 +1,6 @@
 package quire.security;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -53,7 +54,7 @@ final class OwnCertificate {
                         || (uses.contains(SERVER_AUTH) && (!ofNode || uses.contains(CLIENT_AUTH))),
                 ofNode ? "must allow both serverAuth and clientAuth" : "must allow serverAuth");
         // Public chains may end with an expired cross-signature that clients have no need of.
-        expiry = (ofNode ? pathTo(authorities) : chain.subList(0, Math.min(2, chain.size())))
+        expiry = (ofNode ? pathOf(chain, authorities).orElseThrow(() -> new CertificateException(file + " is not signed by an authority in " + Secrets.AUTHORITIES)) : chain.subList(0, Math.min(2, chain.size())))
                 .stream()
                         .map(OwnCertificate::endOf)
                         .min(Comparator.naturalOrder())
@@ -93,7 +94,7 @@ final class OwnCertificate {
     }
 
     /** As of the chain's latest start, since whether it is valid now is another question, with another message. */
-    private List<X509Certificate> pathTo(List<X509Certificate> authorities) throws GeneralSecurityException {
+    static Optional<List<X509Certificate>> pathOf(List<X509Certificate> chain, List<X509Certificate> authorities) throws GeneralSecurityException {
         var own = new X509CertSelector();
         own.setCertificate(chain.getFirst());
         // An authority that has been renewed may be listed twice.
@@ -107,14 +108,14 @@ final class OwnCertificate {
             rules.addCertStore(CertStore.getInstance("Collection", new CollectionCertStoreParameters(chain)));
             try {
                 var path = CertPathBuilder.getInstance("PKIX").build(rules).getCertPath();
-                return Stream.concat(
+                return Optional.of(Stream.concat(
                                 path.getCertificates().stream().map(X509Certificate.class::cast), Stream.of(authority))
-                        .toList();
+                        .toList());
             } catch (CertPathBuilderException _) {
                 // The next one may have signed it.
             }
         }
-        throw new CertificateException(file + " is not signed by an authority in " + Secrets.AUTHORITIES);
+        return Optional.empty();
     }
 
     private static Instant endOf(X509Certificate certificate) {

@@ -1,5 +1,6 @@
 package quire.security;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -161,6 +162,10 @@ public final class SecurityFolder {
                 .flatMap(name -> Stream.ofNullable(certificates.files().get(name)))
                 .flatMap(file -> file.certificates().stream())
                 .toList());
+    }
+
+    PemFile authorities() {
+        return Objects.requireNonNull(certificates.files().get(Secrets.AUTHORITIES));
     }
 
     /** As PEM; null if Kafka clients are shown the node's own. */

@@ -32,6 +32,7 @@ public final class Tls implements AutoCloseable {
     }
 
     private final SecurityFolder folder;
+    private final TrustedLinks links = new TrustedLinks();
 
     /** The queue is bounded, since a task stays in it after its connection has gone. One too many closes its own. */
     private final ExecutorService diallingWork = new ThreadPoolExecutor(
@@ -57,13 +58,23 @@ public final class Tls implements AutoCloseable {
     public static Tls watch(Path path, String host, TlsLibrary wanted) throws IOException {
         try {
             Tls tls = new Tls(new SecurityFolder(path, host, InstantSource.system(), wanted));
-            tls.reloader.scheduleWithFixedDelay(tls.folder::reloadCertificates, 0, RELOAD_SECONDS, TimeUnit.SECONDS);
+            tls.reloader.scheduleWithFixedDelay(tls::reloadCertificates, 0, RELOAD_SECONDS, TimeUnit.SECONDS);
             tls.reloader.scheduleWithFixedDelay(
                     tls.folder::reloadOperators, 0, OPERATORS_RELOAD_MILLIS, TimeUnit.MILLISECONDS);
             return tls;
         } catch (IOException e) {
             throw new IOException("can't use the security folder " + path + ": " + e.getMessage(), e);
         }
+    }
+
+    private void reloadCertificates() {
+        folder.reloadCertificates();
+        links.closeUnlessSignedBy(folder.authorities());
+    }
+
+    /** For a link to another node, once its handshake is over. */
+    public void closeWhenDistrusted(Channel channel, SSLEngine engine) {
+        links.add(engine.getSession(), channel::isOpen, channel::close);
     }
 
     public SecurityFolder folder() {
@@ -101,6 +112,7 @@ public final class Tls implements AutoCloseable {
     public Socket dial(Socket socket, String host) throws IOException {
         var secured = (SSLSocket) nodeSockets().createSocket(socket, host, socket.getPort(), true);
         secured.setSSLParameters(JdkEngines.forDialling());
+        secured.addHandshakeCompletedListener(done -> links.add(done.getSession(), () -> !socket.isClosed(), socket));
         return secured;
     }
 

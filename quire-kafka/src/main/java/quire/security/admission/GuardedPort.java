@@ -1,5 +1,6 @@
 package quire.security.admission;
 
+import java.util.Objects;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -194,6 +195,9 @@ public final class GuardedPort implements AutoCloseable {
         channel.pipeline().addLast(handler, handover);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
+                if (kind.isBetweenNodes()) {
+                    Objects.requireNonNull(tls).closeWhenDistrusted(channel, engine);
+                }
                 // As the newest, it now outlasts all that have said no more than hello.
                 stranger.moveTo(loggingIn);
                 handover.begin(channel, serving, service);

@@ -1,5 +1,6 @@
 package quire.security.admission;
 
+import io.netty.channel.Channel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -64,7 +65,13 @@ public final class TlsHandler extends SslHandler {
 
     /** For a connection that this node makes to another's peer port. */
     public static SslHandler dialling(Tls tls, String host, int port) {
-        return new TlsHandler(tls.engineForDialling(host, port), tls.diallingWork(), PortKind.PEERS, () -> true);
+        var handler = new TlsHandler(tls.engineForDialling(host, port), tls.diallingWork(), PortKind.PEERS, () -> true);
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.getNow() instanceof Channel channel) {
+                tls.closeWhenDistrusted(channel, handler.engine());
+            }
+        });
+        return handler;
     }
 
     private static void runLimited(Runnable handshakeStep) {

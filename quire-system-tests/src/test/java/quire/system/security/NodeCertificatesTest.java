@@ -113,6 +113,44 @@ class NodeCertificatesTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    @Execution(ExecutionMode.CONCURRENT)
+    void removingAnAuthorityCutsOffItsNodeAndTheRenewedOnesGoOn(TlsLibrary library) throws Exception {
+        try (var cluster = new SecureCluster(dir.resolve("cluster"), LoneNode.setting(library))) {
+            Path trusted = cluster.dir.resolve("security");
+            Path stolen = Files.createDirectory(dir.resolve("stolen"));
+            for (String name : List.of(Secrets.AUTHORITIES, Secrets.NODE_CHAIN, Secrets.NODE_KEY, Secrets.OPERATORS)) {
+                Files.copy(trusted.resolve(name), stolen.resolve(name));
+            }
+            Path next = dir.resolve("next");
+            DevelopmentSecrets.makeCertificates(next);
+            String nextAuthority = Files.readString(next.resolve(Secrets.AUTHORITIES));
+            Process thief = start(cluster.layout.withNodes(4).set("security.dir", stolen), 4);
+            try {
+                Await.until("it has joined", PATIENCE, () -> nodes(cluster).equals(List.of(1, 2, 3, 4)));
+
+                Secrets.writePrivately(cluster.authorities(), Files.readString(cluster.authorities()) + nextAuthority);
+                for (String name : List.of(Secrets.NODE_CHAIN, Secrets.NODE_KEY)) {
+                    Secrets.writePrivately(trusted.resolve(name), Files.readString(next.resolve(name)));
+                }
+                for (int node : List.of(1, 2, 3)) {
+                    int port = cluster.layout.address(node).port();
+                    Await.until(
+                            "it shows the new certificate",
+                            PATIENCE,
+                            () -> isAdmitted(Pem.trusting(nextAuthority).getSocketFactory(), port, GLANCE));
+                }
+                assertThat(cluster.logs()).doesNotContain("whose authority is gone");
+                Secrets.writePrivately(cluster.authorities(), nextAuthority);
+
+                Await.until("only it has gone", PATIENCE, () -> nodes(cluster).equals(List.of(1, 2, 3)));
+            } finally {
+                thief.destroyForcibly().onExit().join();
+            }
+        }
+    }
+
     /** In TLS 1.3 a client hears that it was refused from an alert, when it reads. One that was admitted hears nothing. */
     private static boolean isAdmitted(SSLSocketFactory sockets, int port, Duration wait) throws IOException {
         try (var socket = (SSLSocket) sockets.createSocket("127.0.0.1", port)) {
