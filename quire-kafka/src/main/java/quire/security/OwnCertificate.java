@@ -1,6 +1,5 @@
 package quire.security;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import quire.input.PemFile;
@@ -54,7 +54,11 @@ final class OwnCertificate {
                         || (uses.contains(SERVER_AUTH) && (!ofNode || uses.contains(CLIENT_AUTH))),
                 ofNode ? "must allow both serverAuth and clientAuth" : "must allow serverAuth");
         // Public chains may end with an expired cross-signature that clients have no need of.
-        expiry = (ofNode ? pathOf(chain, authorities).orElseThrow(() -> new CertificateException(file + " is not signed by an authority in " + Secrets.AUTHORITIES)) : chain.subList(0, Math.min(2, chain.size())))
+        expiry = (ofNode
+                        ? pathOf(chain, authorities)
+                                .orElseThrow(() -> new CertificateException(
+                                        file + " is not signed by an authority in " + Secrets.AUTHORITIES))
+                        : chain.subList(0, Math.min(2, chain.size())))
                 .stream()
                         .map(OwnCertificate::endOf)
                         .min(Comparator.naturalOrder())
@@ -94,7 +98,8 @@ final class OwnCertificate {
     }
 
     /** As of the chain's latest start, since whether it is valid now is another question, with another message. */
-    static Optional<List<X509Certificate>> pathOf(List<X509Certificate> chain, List<X509Certificate> authorities) throws GeneralSecurityException {
+    static Optional<List<X509Certificate>> pathOf(List<X509Certificate> chain, List<X509Certificate> authorities)
+            throws GeneralSecurityException {
         var own = new X509CertSelector();
         own.setCertificate(chain.getFirst());
         // An authority that has been renewed may be listed twice.

@@ -20,7 +20,9 @@ final class TrustedLinks {
         final List<X509Certificate> chain;
         final BooleanSupplier isOpen;
         final Closeable socket;
-        @Nullable PemFile checkedAgainst;
+
+        @Nullable
+        PemFile checkedAgainst;
 
         Link(List<X509Certificate> chain, BooleanSupplier isOpen, Closeable socket) {
             this.chain = chain;
@@ -33,7 +35,9 @@ final class TrustedLinks {
 
     void add(SSLSession session, BooleanSupplier isOpen, Closeable socket) {
         try {
-            var chain = Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
+            var chain = Stream.of(session.getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toList();
             links.add(new Link(chain, isOpen, socket));
         } catch (SSLPeerUnverifiedException _) {
             close(socket);

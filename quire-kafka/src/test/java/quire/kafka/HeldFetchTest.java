@@ -54,12 +54,17 @@ class HeldFetchTest {
         oweTwentySeconds();
         ShareFetchRequestData accepting = shareFetch(1, 200);
         var acceptance = new ShareFetchRequestData.AcknowledgementBatch().setAcknowledgeTypes(List.of(ACCEPT));
-        accepting.topics().forEach(topic -> topic.partitions().forEach(each -> each.setAcknowledgementBatches(List.of(acceptance))));
+        accepting
+                .topics()
+                .forEach(topic ->
+                        topic.partitions().forEach(each -> each.setAcknowledgementBatches(List.of(acceptance))));
 
         ShareFetchResponseData reply = client.call(accepting, ShareFetchResponseData.class);
 
         assertThat(node.broker.queues.acknowledgements).hasSize(1);
-        assertThat(node.broker.queues.claims).as("claims, with the one before the debt").hasValue(1);
+        assertThat(node.broker.queues.claims)
+                .as("claims, with the one before the debt")
+                .hasValue(1);
         assertThat(reply.throttleTimeMs()).isZero();
     }
 

@@ -42,7 +42,8 @@ class LateReplyTest {
         }
         try (var _ = new HttpServer("127.0.0.1", port, List.of(), Set.of(), slowNode);
                 var caller = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            caller.getOutputStream().write("GET /api/node/holdings HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
+            caller.getOutputStream()
+                    .write("GET /api/node/holdings HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
             worker.get();
         }
 

@@ -190,6 +190,9 @@ public final class TenantCommands {
                         "Its clients say `orders`. With neither option a login keeps its style, and a new one has full names only if all the tenant's others do.")
         boolean shortNames;
 
+        @Option(names = "--new", description = "Confirm that the label was never used, if asked to.")
+        boolean isNew;
+
         @Mixin
         ClientSettings settings;
 
@@ -200,7 +203,7 @@ public final class TenantCommands {
             }
             String secret = password.get();
             ClientSettings.Writer files = settings.prepare(api.bootstrap);
-            tenants.putLogin(login, Verifier.of(secret), shortNames ? TenantReport.Names.SHORT : style.names());
+            tenants.putLogin(login, Verifier.of(secret), shortNames ? TenantReport.Names.SHORT : style.names(), isNew);
             password.print(login, secret, output);
             files.write(login, secret);
             requireInForce(tenants);

@@ -48,7 +48,7 @@ final class TenantEditor {
             case TenantCommand.Create(Tenant tenant, long salt, boolean onlyIfUnused) ->
                 create(tenant, salt, onlyIfUnused);
             case TenantCommand.Delete(String name, boolean withTopics) -> delete(name, withTopics);
-            case TenantCommand.PutLogin(Login login) -> putLogin(login);
+            case TenantCommand.PutLogin(Login login, boolean isNew) -> putLogin(login, isNew);
             case TenantCommand.Revoke(String login) -> edit(Login.tenantOf(login), tenant -> tenant.without(login));
             case TenantCommand.SelfService own -> serve(own);
             case TenantCommand.SetQuotas(String name, var limits) -> editOrAdopt(name, row -> withLimits(row, limits));
@@ -77,7 +77,7 @@ final class TenantEditor {
      * A new password must not make an owner of a restricted login, even if a leak or a loss of metadata has had it revoked.
      * Only the tenant's own name always returns as an owner, so that an operator can always add one.
      */
-    private AdminResult putLogin(Login login) {
+    private AdminResult putLogin(Login login, boolean isNew) {
         String name = login.name();
         if (!(current(login.tenant()) instanceof Tenant tenant)) {
             return notFound(login.tenant());
@@ -86,14 +86,14 @@ final class TenantEditor {
         boolean wasRestricted = present != null && present.restricted();
         if (present == null && !name.equals(tenant.name())) {
             wasRestricted = tenant.formerRestricted().contains(name) || hasAclFor(name, tenant);
-            if (!wasRestricted && (!remembersRoles || tenant.mayHaveForgottenRoles()) && hasAclFor(Acl.ANY, tenant)) {
+            if (!wasRestricted && !isNew && tenant.mayHaveForgottenRoles() && hasAclFor(Acl.ANY, tenant)) {
                 return AdminResult.refused(
                         Code.INVALID,
-                        "%s may be a revoked restricted login, which must not return as an owner; have the tenant add it, or rotate %s%s"
+                        "%s may be a revoked restricted login, which must not return as an owner; have the tenant add it, or rotate %s, or if the name was never used, %ssay --new"
                                 .formatted(
                                         name,
                                         tenant.name(),
-                                        remembersRoles ? "" : ", or run `quire upgrade finalize` if the login is new"));
+                                        remembersRoles ? "" : "run `quire upgrade finalize` and "));
             }
         }
         return put(tenant.with(
@@ -133,10 +133,11 @@ final class TenantEditor {
                             .formatted(tenant.name(), owned.getFirst().name(), owned.size()));
         }
         if (existing == null) {
-            return put(tenant.withId(idOf(tenant.name()).afterCreation(salt)));
+            Tenant created = tenant.withId(idOf(tenant.name()).afterCreation(salt));
+            return put(remembersRoles ? created.rememberingFromNow() : created);
         }
         // Verifiers are salted, so only a retry brings the same ones.
-        return existing.equals(tenant.withId(existing.id()))
+        return existing.rememberingFromNow().equals(tenant.withId(existing.id()).rememberingFromNow())
                 ? AdminResult.OK
                 : AdminResult.refused(Code.ALREADY_EXISTS, "tenant " + tenant.name() + " already exists");
     }

@@ -141,8 +141,8 @@ public sealed interface AdminCommand
             .add(
                     34,
                     TenantCommand.PutLogin.class,
-                    (m, out) -> out.struct(m.login(), Login::write),
-                    in -> new TenantCommand.PutLogin(in.struct(Login::read)))
+                    (m, out) -> out.struct(m.login(), Login::write).bool(m.isNew()),
+                    in -> new TenantCommand.PutLogin(in.struct(Login::read), in.bool()))
             .add(
                     35,
                     TenantCommand.Revoke.class,

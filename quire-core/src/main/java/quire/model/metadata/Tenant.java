@@ -18,6 +18,7 @@ import quire.model.codec.Since;
  * @param deleted the row is kept only for its id, so that the next tenant of this name adopts nothing of the last
  * @param formerId the id that the last tenant had, until the name is given to another, so that its last bill has nothing of those before it
  * @param formerRestricted the names of the latest restricted logins that it has lost, so that none returns as an owner
+ * @param remembersFromItsStart false if it may have lost restricted logins before their names were kept
  */
 public record Tenant(
         String name,
@@ -28,7 +29,8 @@ public record Tenant(
         boolean suspended,
         boolean deleted,
         TenantId formerId,
-        @Since(2) List<String> formerRestricted) {
+        @Since(2) List<String> formerRestricted,
+        @Since(2) boolean remembersFromItsStart) {
     /** Names the row that holds the quotas of tenants that have none of their own. */
     public static final String DEFAULTS = "*";
 
@@ -54,7 +56,7 @@ public record Tenant(
             Map<Quota, Long> quotas,
             boolean suspended,
             boolean deleted) {
-        this(name, id, logins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST, List.of());
+        this(name, id, logins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST, List.of(), false);
     }
 
     /** As it is asked for. The controller gives it its id. */
@@ -78,19 +80,30 @@ public record Tenant(
                 false,
                 true,
                 hasLastBill() ? formerId : id,
-                List.of());
+                List.of(),
+                false);
     }
 
     /** A row for whoever uses the name after its deletion. It takes a login or a quota to make that another tenant. */
     public Tenant revived() {
         // In a live row, FIRST means that there is no last bill. This id owns the same stamp.
         TenantId former = deleted && formerId.equals(TenantId.FIRST) ? new TenantId(0, TenantId.NONE) : formerId;
-        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, false, former, formerRestricted);
+        return new Tenant(
+                name,
+                id,
+                logins,
+                hasHadLogin,
+                quotas,
+                suspended,
+                false,
+                former,
+                formerRestricted,
+                remembersFromItsStart);
     }
 
     /** Only what says whose its bills and offsets are. */
     public Tenant bare() {
-        return new Tenant(name, id, List.of(), false, Map.of(), false, deleted, formerId, List.of());
+        return new Tenant(name, id, List.of(), false, Map.of(), false, deleted, formerId, List.of(), false);
     }
 
     private boolean hasLastBill() {
@@ -126,7 +139,16 @@ public record Tenant(
 
     private Tenant withLogins(List<Login> newLogins) {
         return new Tenant(
-                name, id, newLogins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST, formerRestricted);
+                name,
+                id,
+                newLogins,
+                hasHadLogin,
+                quotas,
+                suspended,
+                deleted,
+                TenantId.FIRST,
+                formerRestricted,
+                remembersFromItsStart);
     }
 
     /** Remembers the restricted logins that another row of this tenant has or had, and this one lacks. It takes cluster version 2. */
@@ -138,24 +160,59 @@ public record Tenant(
                 .distinct()
                 .toList();
         List<String> latest = names.subList(Math.max(0, names.size() - MAX_FORMER_LOGINS), names.size());
-        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, deleted, formerId, latest);
+        return new Tenant(
+                name, id, logins, hasHadLogin, quotas, suspended, deleted, formerId, latest, remembersFromItsStart);
+    }
+
+    /** For a tenant that is being created. It takes cluster version 2. */
+    public Tenant rememberingFromNow() {
+        return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, deleted, formerId, formerRestricted, true);
     }
 
     public boolean mayHaveForgottenRoles() {
-        return formerRestricted.size() >= MAX_FORMER_LOGINS;
+        return !remembersFromItsStart || formerRestricted.size() >= MAX_FORMER_LOGINS;
     }
 
     public Tenant withQuotas(Map<Quota, Long> newQuotas) {
         return new Tenant(
-                name, id, logins, hasHadLogin, newQuotas, suspended, deleted, TenantId.FIRST, formerRestricted);
+                name,
+                id,
+                logins,
+                hasHadLogin,
+                newQuotas,
+                suspended,
+                deleted,
+                TenantId.FIRST,
+                formerRestricted,
+                remembersFromItsStart);
     }
 
     public Tenant withSuspension(boolean isSuspended) {
-        return new Tenant(name, id, logins, hasHadLogin, quotas, isSuspended, deleted, formerId, formerRestricted);
+        return new Tenant(
+                name,
+                id,
+                logins,
+                hasHadLogin,
+                quotas,
+                isSuspended,
+                deleted,
+                formerId,
+                formerRestricted,
+                remembersFromItsStart);
     }
 
     public Tenant withId(TenantId newId) {
-        return new Tenant(name, newId, logins, hasHadLogin, quotas, suspended, deleted, formerId, formerRestricted);
+        return new Tenant(
+                name,
+                newId,
+                logins,
+                hasHadLogin,
+                quotas,
+                suspended,
+                deleted,
+                formerId,
+                formerRestricted,
+                remembersFromItsStart);
     }
 
     public void write(ByteWriter out) {
@@ -166,12 +223,13 @@ public record Tenant(
                 .structs(new TreeMap<>(quotas).entrySet(), Quota::write)
                 .bool(suspended)
                 .bool(deleted);
-        // Most rows have none, and a missing field reads as just that.
-        if (!formerId.equals(TenantId.FIRST) || !formerRestricted.isEmpty()) {
+        // Many rows have none, and a missing field reads as just that.
+        boolean hasRoles = remembersFromItsStart || !formerRestricted.isEmpty();
+        if (!formerId.equals(TenantId.FIRST) || hasRoles) {
             out.struct(formerId, TenantId::write);
         }
-        if (!formerRestricted.isEmpty()) {
-            out.list(formerRestricted, (login, o) -> o.string(login));
+        if (hasRoles) {
+            out.list(formerRestricted, (login, o) -> o.string(login)).bool(remembersFromItsStart);
         }
     }
 
@@ -185,6 +243,7 @@ public record Tenant(
                 in.bool(),
                 in.bool(),
                 in.struct(TenantId::read),
-                in.list(ByteReader::string));
+                in.list(ByteReader::string),
+                in.bool());
     }
 }

@@ -2,6 +2,7 @@ package quire.model.metadata;
 
 import java.util.List;
 import java.util.Map;
+import quire.model.codec.Since;
 
 /** The {@link AdminCommand}s about tenants. */
 public sealed interface TenantCommand extends AdminCommand {
@@ -23,8 +24,16 @@ public sealed interface TenantCommand extends AdminCommand {
      */
     record Delete(String tenant, boolean withTopics) implements TenantCommand {}
 
-    /** Adds a login, or replaces the one of that name. A restricted one stays restricted. */
-    record PutLogin(Login login) implements TenantCommand {}
+    /**
+     * Adds a login, or replaces the one of that name. A restricted one stays restricted.
+     *
+     * @param isNew the operator's word that no login has had the name, for a tenant whose row can't tell
+     */
+    record PutLogin(Login login, @Since(2) boolean isNew) implements TenantCommand {
+        public PutLogin(Login login) {
+            this(login, false);
+        }
+    }
 
     record Revoke(String login) implements TenantCommand {}
 

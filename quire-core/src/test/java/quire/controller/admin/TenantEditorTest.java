@@ -353,6 +353,25 @@ class TenantEditorTest {
                 .containsExactly(Code.INVALID, Code.OK);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, INVALID", "true, OK"})
+    void aLoginThatWasRevokedBeforeTheFinalisationDoesNotReturnAsAnOwner(boolean wasFinalised, Code ofUnknownLabel) {
+        remembersRoles = wasFinalised;
+        Login owner = ACME.logins().getFirst();
+        List<Acl> forAll = List.of(new Acl(2, "a", false, Acl.ANY, "*", 3, true));
+        commit(new TenantCommand.Create(ACME, 1), new TenantCommand.ChangeAcls(owner, forAll, List.of()));
+        commit(new TenantCommand.SetVerifier(owner, "acme.app", "", "a"), new TenantCommand.Revoke("acme.app"));
+        remembersRoles = true;
+
+        List<Code> codes = commit(
+                new TenantCommand.PutLogin(new Login("acme.app", "b")),
+                new TenantCommand.PutLogin(new Login("acme.2027", "b")),
+                new TenantCommand.PutLogin(new Login("acme.2028", "b"), true));
+
+        assertThat(state.catalog().tenants().login("acme.app")).isNotEqualTo(new Login("acme.app", "b"));
+        assertThat(codes).containsExactly(ofUnknownLabel, ofUnknownLabel, Code.OK);
+    }
+
     @Test
     void aclsAddUpWithinACommitSurviveASnapshotAndGoWithTheirTenant() {
         Login owner = ACME.logins().getFirst();

@@ -376,7 +376,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         // Strangers have one share between them, and must not be able to stop each other's logins.
         boolean repliesPileUp = allowance.isTenants() && share.replies().isFull();
         int pauseMillis = lane.pauseMillisLeft(intake.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
-        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, lane.route.waitMillis(allowance));
+        int waitMillis =
+                repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, lane.route.waitMillis(allowance));
         if (waitMillis > 0) {
             loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
             dropIfAbandoned();

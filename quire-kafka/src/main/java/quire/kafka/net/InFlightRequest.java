@@ -316,7 +316,8 @@ public final class InFlightRequest {
 
     private int debtMillis() {
         boolean isFetch = header.apiKey() == ApiKeys.FETCH || header.apiKey() == ApiKeys.SHARE_FETCH;
-        return Math.max(lane.route.waitMillis(allowance()), isFetch ? allowance().fetchHoldMillis() : 0);
+        return Math.max(
+                lane.route.waitMillis(allowance()), isFetch ? allowance().fetchHoldMillis() : 0);
     }
 
     /** Runs the task on the loop, once the debt that holds up such requests is paid, or no answer is awaited any more. */

@@ -68,7 +68,9 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
         boolean shortNames = wanted.names() == null
                 ? inheritsShortNames(nameOf(wanted))
                 : wanted.names() == TenantReport.Names.SHORT;
-        return new TenantCommand.PutLogin(login(wanted, shortNames));
+        boolean isNew =
+                request.flag("new") && node.broker().cluster().versions().allows(2);
+        return new TenantCommand.PutLogin(login(wanted, shortNames), isNew);
     }
 
     /** Clients move to a new login to change their password, and its style must not rename their topics. */

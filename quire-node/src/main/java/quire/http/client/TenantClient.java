@@ -59,8 +59,12 @@ public record TenantClient(ApiClient node) {
     }
 
     /** @param names null to keep the style */
-    public void putLogin(String login, Verifier verifier, TenantReport.@Nullable Names names) throws IOException {
-        node.call("POST", "api/login", Json.write(new TenantReport.Wanted(login, verifier.encode(), names)));
+    public void putLogin(String login, Verifier verifier, TenantReport.@Nullable Names names, boolean isNew)
+            throws IOException {
+        node.call(
+                "POST",
+                "api/login" + (isNew ? "?new" : ""),
+                Json.write(new TenantReport.Wanted(login, verifier.encode(), names)));
     }
 
     public void revoke(String login) throws IOException {
