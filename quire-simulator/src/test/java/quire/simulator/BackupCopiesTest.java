@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.feature.tiering.state.Tiers;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -175,6 +176,30 @@ class BackupCopiesTest {
             var restored =
                     remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
             assertThat(read(restored, table).size()).isEqualTo(1000);
+        }
+    }
+
+    @Test
+    void aTableWhoseTieredMessagesARebuiltMapLacksStaysInTheBackupsUntilItIsCopied() {
+        SimulatedPartition table = cluster.createPartition("bank.table");
+        fill(table, 600);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                table.topic().number(),
+                Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"),
+                List.of()));
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.createPartition("bank.later");
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        Tiers tiers = cluster.bucketWatch().stateAt(table.leader(), table.route().journal()).machine(Tiers.TYPE);
+
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
+        cluster.bucketWatch().spoil(tiers.map().runs().getFirst().object().key(), false);
+        cluster.runUntil(() -> tiers.rebuiltPosition() > 0, ofMillis(100 * PERIOD_MILLIS));
+
+        for (int step = 0; step < 4; step++) {
+            cluster.runFor(ofMillis(PERIOD_MILLIS));
+            assertThat(read(restore(), table)).hasSize(600);
         }
     }
 

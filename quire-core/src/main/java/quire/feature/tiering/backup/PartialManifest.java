@@ -64,9 +64,10 @@ record PartialManifest(int journal, PieceListing listing, Manifest.Legacy previo
         Map<PieceKey, SavedPiece> carried = Manifest.byKey(
                 previous.whole().values().stream().filter(this::isLate).toList());
         mapped.pieces.forEach((key, saved) -> {
-            // A cleaning may have taken its beginning, for a copy that this backup lacks.
+            // A cleaning may have taken its beginning, for a copy that this backup lacks. A rebuilt map lacks its end.
             if (!(pieces.get(saved.id()) instanceof SavedPiece now)
-                    || now.extent().startOffset() > saved.extent().startOffset()) {
+                    || now.extent().startOffset() > saved.extent().startOffset()
+                    || now.extent().endOffset() < saved.extent().endOffset()) {
                 carried.put(key, saved);
             }
         });
