@@ -51,7 +51,10 @@ public final class BucketWatch {
     /** By journal, the keys that its committed map names. */
     private final Map<Integer, Set<String>> named = new HashMap<>();
 
-    private final Set<String> spoiled = new HashSet<>();
+
+    /** By key, what each held before. */
+    private final Map<String, byte[]> spoiled = new HashMap<>();
+
     private final Set<Integer> withSpoiledRun = new HashSet<>();
     private long readsExcusedUntil;
     private BiConsumer<SimulatedNode, Payload> listener = (_, _) -> {};
@@ -79,7 +82,7 @@ public final class BucketWatch {
     }
 
     private boolean namesSpoiledObject(Throwable failure) {
-        return spoiled.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
+        return spoiled.keySet().stream().anyMatch(String.valueOf(failure.getMessage())::contains);
     }
 
     /** It hears of each entry of tiering, once that has committed and been checked. */
@@ -90,7 +93,7 @@ public final class BucketWatch {
     /** The bucket loses an object, or all but its beginning. */
     public void spoil(String key, boolean keepsBeginning) {
         world.note(() -> "FAULT the bucket spoils " + key);
-        spoiled.add(key);
+        spoiled.putIfAbsent(key, cluster.bucket().objects().getOrDefault(key, new byte[0]));
         runs.keySet().stream()
                 .map(Run::object)
                 .filter(run -> run.key().equals(key))
@@ -104,8 +107,9 @@ public final class BucketWatch {
         return !spoiled.isEmpty();
     }
 
+    /** An upload that timed out, and was repeated, may arrive later still and put the object back. */
     boolean isSpoiled(String key) {
-        return spoiled.contains(key);
+        return spoiled.containsKey(key) && !Arrays.equals(cluster.bucket().objects().get(key), spoiled.get(key));
     }
 
     void onCommit(SimulatedNode leader, int journal, JournalState state, Entry entry) {
@@ -148,7 +152,7 @@ public final class BucketWatch {
                     throw world.violation("journal %d's map has a gap or an overlap before %s", journal, extent);
                 }
                 if (Math.max(span.baseOffset(), piece.startOffset()) < piece.localStart()
-                        || !spoiled.contains(keyOf(extent))) {
+                        || !spoiled.containsKey(keyOf(extent))) {
                     verify(leader, extent);
                 }
             }
@@ -190,7 +194,7 @@ public final class BucketWatch {
 
     private void verify(SimulatedNode leader, Extent extent) {
         if (verified.add(extent)
-                || spoiled.contains(keyOf(extent))
+                || spoiled.containsKey(keyOf(extent))
                 || !cluster.bucket().objects().containsKey(keyOf(extent))) {
             long offset = extent.span().baseOffset();
             List<CommittedBatch> batches =
