@@ -232,6 +232,45 @@ class RestorePlanTest {
     }
 
     @Test
+    void backupsOfJournalsThatLostMetadataHadMadeAreNotRestored() {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(4).pool(1, 1).bucket(SETTINGS).start();
+        cluster.node(3).kill();
+        cluster.runFor(ofSeconds(10));
+        SimulatedPartition orders = cluster.createPartition("shop.orders");
+        writeFor(PERIOD_MILLIS, orders);
+        int journals = cluster.topology().journals().size();
+        Runnable rollBack = cluster.backUpControllers();
+        cluster.node(3).start();
+        cluster.runUntil(() -> cluster.topology().journals().size() > journals, ofSeconds(120));
+        writeFor(3 * PERIOD_MILLIS, orders);
+        cluster.node(3).kill();
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        cluster.heal();
+        cluster.node(3).kill();
+        cluster.runFor(ofSeconds(20));
+        cluster.runUntil(orders::isServed, ofSeconds(60));
+        writeFor(5 * PERIOD_MILLIS, orders);
+
+        Remains.Restored restored = restore(cluster, OptionalLong.empty());
+
+        assertThat(restored.completeMillis()).isGreaterThan(cluster.wallMillis() - 2 * PERIOD_MILLIS);
+        assertComplete(restored);
+    }
+
+    @Test
+    void aRestoreThatIsRunAgainAfterItsLastStepSaysThatItIsDone() {
+        SimulatedCluster cluster = start(1);
+        writeFor(3 * PERIOD_MILLIS, cluster.createPartition("shop.orders"));
+        Remains remains = Remains.of(cluster);
+        Remains.Restored restored = remains.restore(-1, OptionalLong.empty(), BackupWorkload::keepingAll);
+
+        assertThatThrownBy(remains.begin(restored.cluster(), OptionalLong.empty(), false, BackupWorkload::keepingAll)::run)
+                .hasMessageContaining("has already been restored")
+                .hasMessageContaining(Instant.ofEpochSecond(restored.completeMillis() / 1000).toString());
+    }
+
+    @Test
     void aTopicThatIsDeletedBeforeAnyManifestHasItIsNamed() {
         SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createPartition("shop.orders");

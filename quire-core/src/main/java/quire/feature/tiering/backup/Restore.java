@@ -74,18 +74,23 @@ public final class Restore {
         Restoration earlier = node.cluster().restoration();
         Bucket place = bucket.bucket().under(prefix);
         var source = new Restoration.Source(ownerOf(place), prefix);
+        boolean isDone = !earlier.isUnderWay() && earlier.sources().indexOf(source) == 0;
         RestorePlan checked = RestorePlanner.plan(
                 bucket,
                 errand,
                 place,
                 source.clusterId(),
-                asOfMillis.isEmpty() && earlier.isUnderWay() ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
+                isDone || (asOfMillis.isEmpty() && earlier.isUnderWay()) ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
+        Instant stated = Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS);
+        errand.require(
+                !isDone,
+                "this cluster has already been restored from the prefix '%s', up to %s; `quire status` tells whether it serves yet. To begin again, restore into a new one"
+                        .formatted(prefix, stated));
         plan = checked;
         errand.require(
                 acceptsMissing || checked.missing().isEmpty(),
                 "messages from before %s may be missing, so nothing has been changed"
-                        .formatted(
-                                Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS)));
+.formatted(stated));
 
         SavedCatalog saved = checked.catalog();
         var sources = Stream.concat(Stream.of(source), saved.restoration().sources().stream())

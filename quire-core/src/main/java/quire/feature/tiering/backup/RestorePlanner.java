@@ -52,6 +52,10 @@ final class RestorePlanner {
     private final SortedMap<Integer, List<BackupName>> manifests = new TreeMap<>();
 
     private final SavedCatalog catalog;
+
+    /** Any journal from this id on was made since the latest loss of metadata. */
+    private final int olderJournals;
+
     private final SavedTopics topics;
     private final SavedObjects objects;
     private final RemovalSearch removals;
@@ -81,6 +85,7 @@ final class RestorePlanner {
                 .orElseThrow(() -> new StepFailedException("the prefix " + lackOf(listed)));
         this.catalogs = from(chosen.name(), listed);
         this.catalog = chosen.contents();
+        this.olderJournals = countOlderJournals();
         this.completeMillis = completeMillisOf(chosen);
         this.topics = new SavedTopics(catalog);
         this.objects = new SavedObjects(bucket, place, catalog.restoration().sources());
@@ -156,6 +161,25 @@ final class RestorePlanner {
         return BackupFolder.ofJournal(bucket, place, clusterId, journal);
     }
 
+    /** Lost metadata may have had a journal with a young one's id. Its backups stay, and are told by their epochs. */
+    private CompletableFuture<List<BackupName>> backupsOf(int journal) {
+        long leastEpoch = journal < olderJournals ? 0 : catalogs.getFirst().epoch();
+        return folderOf(journal)
+                .list()
+                .thenApply(names -> names.stream().filter(name -> name.epoch() >= leastEpoch).toList());
+    }
+
+    private int countOlderJournals() {
+        long era = catalogs.getFirst().epoch();
+        return catalogs.stream()
+                .skip(1)
+                .limit(BACKUPS_OF_A_YOUNG_JOURNAL)
+                .filter(name -> era > 0 && name.epoch() == era)
+                .flatMap(name -> readCatalog(name).stream())
+                .mapToInt(earlier -> earlier.contents().journals().size())
+                .reduce(catalog.journals().size(), Math::min);
+    }
+
     private Optional<Found<SavedCatalog>> readCatalog(BackupName name) {
         return errand.await(catalogFolder.readAny(List.of(name), SavedCatalog::read));
     }
@@ -215,7 +239,7 @@ final class RestorePlanner {
             int first = kinds.size();
             searched = first;
             errand.forEachJournal(
-                    JOURNALS_PER_SEARCH, index -> folderOf(first + index).list(), (names, index) -> {
+                    JOURNALS_PER_SEARCH, index -> backupsOf(first + index), (names, index) -> {
                         if (!eligible(names).isEmpty()) {
                             kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
                         }
@@ -226,7 +250,7 @@ final class RestorePlanner {
 
     private CompletableFuture<Checked> check(int journal) {
         BackupFolder folder = folderOf(journal);
-        return folder.list()
+        return backupsOf(journal)
                 .thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
                         .thenCompose(chosen -> chosen.map(found -> objects.lostOf(found.contents()))
                                 .orElse(completedFuture(Map.of()))
