@@ -1,5 +1,12 @@
 package quire.simulator.scenarios;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.simulator.Attempt.Content;
+import quire.model.Outcome;
+import static java.time.Duration.ofMinutes;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +46,21 @@ class BucketOutageTest {
                 .mapToLong(UploadService.Progress::waitedMillis)
                 .max()
                 .orElseThrow();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the original has the offset", withExceptions = AssertionError.class)
+    void aRetryWhoseOriginalIsInTheBucketIsConfirmedDuringAnOutage() {
+        SimulatedPartition clicks = partitions.getFirst();
+        IntStream.range(0, 7)
+                .forEach(sequence -> clicks.produce(Content.idempotent("paid", 7, sequence)).awaitAcknowledged());
+        cluster.runFor(ofMinutes(75));
+        cluster.bucket().inject(SimulatedBucket.Fault.SHORT_READ, 1);
+
+        clicks.produce(Content.idempotent("paid", 7, 0)).awaitOutcome();
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(clicks.produce(Content.idempotent("paid", 7, 0)).awaitOutcome()).matches(Outcome::isStored);
     }
 
     @Test
