@@ -23,3 +23,5 @@ Such a request, in a version that an old Sarama sends, now gets epoch 1 instead 
 **What is left.** A kafkajs with its own client id and `timeout: 10000` is treated as on Kafka, by the nodes that it hasn't greeted. The rule about the timeout stays for a Sarama that got its id from 0.2.0.
 
 **Tests.** `ProduceTest.aClientWithSaramasTimeout…` and `anOldSaramaWithItsOwnClientId…`. `kafkajsWithItsOwnClientId…` shows what is left, and is expected to fail.
+
+**Drafted, but never built.** [A patch](sarama-was-taken-for-kafkajs.patch) gives kafkajs an epoch of its own, 16,384. It would also go to any other client that asks in the same words, and covers only idempotent kafkajs.

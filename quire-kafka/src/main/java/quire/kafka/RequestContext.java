@@ -98,6 +98,9 @@ public record RequestContext(
 
     public static final String JAVA_CLIENT = "apache-kafka-java";
 
+    /** Its software's name, which it gives only if it is set to a recent version of Kafka, and its default client id. */
+    public static final String SARAMA = "sarama";
+
     /** Its wrappers give it their own names. */
     public static boolean isLibrdkafka(String software) {
         return software.contains("rdkafka") || software.startsWith("confluent-kafka");

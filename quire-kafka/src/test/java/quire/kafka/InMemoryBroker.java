@@ -338,12 +338,17 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     /** What the front end said of the last batch. */
     public volatile RetryContext lastRetry = RetryContext.NONE;
 
+    /** Whether no producer may start anywhere but at 0, even if it has gone back. */
+    public volatile boolean holdsToSequences;
+
     /** Like the engine, it takes a partition's first batch only at sequence 0, or once its producer has gone back. */
     @Override
     public void produce(Topic topic, int partition, BatchBytes batch, RetryContext retry, Consumer<AppendResult> done) {
         long id = topic.partitionId(partition);
         lastRetry = retry;
-        if (batch.baseSequence() > 0 && retry.wentBackInEpoch() == NO_EPOCH && !started.contains(id)) {
+        if (batch.baseSequence() > 0
+                && (holdsToSequences || retry.wentBackInEpoch() == NO_EPOCH)
+                && !started.contains(id)) {
             engine.execute(() -> done.accept(AppendResult.early(1)));
         } else if (retry.answeredOn() instanceof ProducerConnection connection) {
             started.add(id);

@@ -45,6 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.broker.Broker;
 import quire.broker.ServingState;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
@@ -410,6 +411,31 @@ class ProduceTest {
         Requests.outcome(client);
 
         assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
+    }
+
+    @Test
+    void anIdempotentSaramaIsAFragileWriter() {
+        assertThat(write(client, ORDERS, 0, idempotent(0))).isEqualTo(Errors.NONE);
+        assertThat(node.broker.lastRetry.style().isFragile()).isFalse();
+
+        greetAsSarama();
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NONE);
+        assertThat(node.broker.lastRetry.style().isFragile()).isTrue();
+    }
+
+    @Test
+    void saramaIsToldAtOnceThatABatchIsOutOfOrder() {
+        greetAsSarama();
+        node.broker.holdsToSequences = true;
+
+        assertThat(write(client, ORDERS, 0, idempotent(5))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(node.broker.lastRetry.wentBackInEpoch()).isEqualTo(Broker.CANNOT_GO_BACK);
+    }
+
+    private void greetAsSarama() {
+        client.send(new ApiVersionsRequestData().setClientSoftwareName("sarama").setClientSoftwareVersion("1.45.1"), 3);
+        client.receive(ApiVersionsResponseData.class);
     }
 
     @Test

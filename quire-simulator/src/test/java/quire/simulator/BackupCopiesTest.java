@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import quire.feature.tiering.state.Tiers;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.read.TierVerifier;
 import quire.feature.tiering.read.TierVerifier.Cursor;
+import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.status.TierInspector;
 import quire.model.metadata.AdminCommand;
 import quire.spi.BucketSettings;
@@ -191,7 +191,9 @@ class BackupCopiesTest {
         cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
         cluster.createPartition("bank.later");
         cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
-        Tiers tiers = cluster.bucketWatch().stateAt(table.leader(), table.route().journal()).machine(Tiers.TYPE);
+        Tiers tiers = cluster.bucketWatch()
+                .stateAt(table.leader(), table.route().journal())
+                .machine(Tiers.TYPE);
 
         cluster.delayBucket(ofMillis(70), ofMillis(80));
         cluster.bucketWatch().spoil(tiers.map().runs().getFirst().object().key(), false);

@@ -51,7 +51,6 @@ public final class BucketWatch {
     /** By journal, the keys that its committed map names. */
     private final Map<Integer, Set<String>> named = new HashMap<>();
 
-
     /** By key, what each held before. */
     private final Map<String, byte[]> spoiled = new HashMap<>();
 
@@ -109,7 +108,8 @@ public final class BucketWatch {
 
     /** An upload that timed out, and was repeated, may arrive later still and put the object back. */
     boolean isSpoiled(String key) {
-        return spoiled.containsKey(key) && !Arrays.equals(cluster.bucket().objects().get(key), spoiled.get(key));
+        return spoiled.containsKey(key)
+                && !Arrays.equals(cluster.bucket().objects().get(key), spoiled.get(key));
     }
 
     void onCommit(SimulatedNode leader, int journal, JournalState state, Entry entry) {

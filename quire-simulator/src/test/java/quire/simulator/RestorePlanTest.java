@@ -233,7 +233,8 @@ class RestorePlanTest {
 
     @Test
     void backupsOfJournalsThatLostMetadataHadMadeAreNotRestored() {
-        SimulatedCluster cluster = SimulatedCluster.withNodes(4).pool(1, 1).bucket(SETTINGS).start();
+        SimulatedCluster cluster =
+                SimulatedCluster.withNodes(4).pool(1, 1).bucket(SETTINGS).start();
         cluster.node(3).kill();
         cluster.runFor(ofSeconds(10));
         SimulatedPartition orders = cluster.createPartition("shop.orders");
@@ -265,9 +266,11 @@ class RestorePlanTest {
         Remains remains = Remains.of(cluster);
         Remains.Restored restored = remains.restore(-1, OptionalLong.empty(), BackupWorkload::keepingAll);
 
-        assertThatThrownBy(remains.begin(restored.cluster(), OptionalLong.empty(), false, BackupWorkload::keepingAll)::run)
+        assertThatThrownBy(
+                        remains.begin(restored.cluster(), OptionalLong.empty(), false, BackupWorkload::keepingAll)::run)
                 .hasMessageContaining("has already been restored")
-                .hasMessageContaining(Instant.ofEpochSecond(restored.completeMillis() / 1000).toString());
+                .hasMessageContaining(
+                        Instant.ofEpochSecond(restored.completeMillis() / 1000).toString());
     }
 
     @Test

@@ -300,7 +300,7 @@ public final class SimulatedPartition {
         Attempt attempt = attempt(node, content, isKafkajs);
         var arrival = resends.arrived(id, new BatchBytes(attempt.toBatch()));
         world.note(() -> Trace.DETAIL + attempt + " is sent, having gone back in epoch " + arrival.wentBackInEpoch());
-        var style = new RetryStyle(isKafkajs, content.fingerprint(), isKafkajs, false);
+        var style = new RetryStyle(isKafkajs, content.fingerprint(), isKafkajs, false, isKafkajs);
         int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
         var claim = content.transaction() instanceof SimulatedTransaction transaction ? transaction.claim : null;
         return send(

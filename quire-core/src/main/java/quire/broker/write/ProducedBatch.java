@@ -33,9 +33,7 @@ public record ProducedBatch(
     }
 
     public TopicWriters writer() {
-        return batch.producerId() < 0 || retry.style().reusesSequences()
-                ? TopicWriters.FRAGILE
-                : TopicWriters.IDEMPOTENT;
+        return batch.producerId() < 0 || retry.style().isFragile() ? TopicWriters.FRAGILE : TopicWriters.IDEMPOTENT;
     }
 
     /** Its writes keep their order, and take turns with those of its tenant's other senders. */

@@ -235,7 +235,7 @@ class SequencerTest {
 
     @Test
     void aLateRetryWithNewTimesIsLookedFor() {
-        style = new RetryStyle(true, RetryStyle.NO_FINGERPRINT, false, false);
+        style = new RetryStyle(true, RetryStyle.NO_FINGERPRINT, false, false, false);
         send(1, 0, 0, 3);
         expireAllProducers();
 
@@ -370,7 +370,7 @@ class SequencerTest {
 
     /** With a checksum of its own, as if its times had moved unevenly. */
     private Sequencer.Verdict sendAsKafkajs(String messages, int sequence, int count, boolean waitsForOriginal) {
-        style = new RetryStyle(true, messages.hashCode(), true, waitsForOriginal);
+        style = new RetryStyle(true, messages.hashCode(), true, waitsForOriginal, true);
         return send(ByteBuffer.wrap(batch(1, 0, sequence, count))
                 .putInt(17, ++tries)
                 .put(22, GZIP)

@@ -37,8 +37,6 @@ public final class CompleteListing {
     /** What the Java client calls itself. */
     public static final String MERGING_CLIENT = RequestContext.JAVA_CLIENT;
 
-    private static final String SARAMA = "sarama";
-
     /** Some clients don't ask again, so an election is waited out here. */
     private static final Duration PATIENCE = Duration.ofMillis(2500);
 
@@ -74,11 +72,11 @@ public final class CompleteListing {
                 });
     }
 
-    /** Sarama names its software only if it is set to a recent version of Kafka. */
     private static boolean mergesAnswers(RequestContext context) {
         String software = context.clientSoftware();
         return software.equals(MERGING_CLIENT)
-                || SARAMA.equals(software.isEmpty() ? context.header().clientId() : software);
+                || RequestContext.SARAMA.equals(
+                        software.isEmpty() ? context.header().clientId() : software);
     }
 
     /** Any other is hung up on instead, since Sarama and the like take a refusal for a list without groups. */

@@ -2,6 +2,7 @@ package quire.kafka.compat;
 
 import java.time.Duration;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import quire.kafka.RequestContext;
 import quire.kafka.net.InFlightRequest;
 import quire.model.entry.BatchBytes;
 
@@ -10,6 +11,7 @@ public enum ClientProfile {
     JAVA,
     LIBRDKAFKA,
     KAFKAJS,
+    SARAMA,
     OTHER;
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
@@ -32,17 +34,22 @@ public enum ClientProfile {
         if (request.isFromJava()) {
             return JAVA;
         }
+        String clientId = request.header().clientId();
+        boolean hasNoLeaderEpoch = batch.length() >= BatchBytes.HEADER_BYTES && batch.leaderEpoch() == 0;
+        boolean hasRaisedEpoch = hasNoLeaderEpoch && batch.producerEpoch() > 0 && !batch.isTransactional();
+        if (request.hasGreeted()
+                ? request.isFromSarama()
+                : (clientId.equals(RequestContext.SARAMA) || hasRaisedEpoch)) {
+            return SARAMA;
+        }
         boolean isKafkajs = request.version() == KAFKAJS_PRODUCE_VERSION
                 && !request.hasGreetedOtherThanIn(KAFKAJS_GREETING_VERSION)
-                && batch.length() >= BatchBytes.HEADER_BYTES
-                && batch.leaderEpoch() == 0
-                && (batch.producerEpoch() <= 0 || batch.isTransactional())
+                && hasNoLeaderEpoch
+                && !hasRaisedEpoch
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
-        String clientId = request.header().clientId();
-        boolean isSarama = !request.hasGreeted()
-                && (clientId.equals("sarama")
-                        || (timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs")));
-        return isKafkajs && !isSarama ? KAFKAJS : OTHER;
+        boolean mayBeSarama =
+                !request.hasGreeted() && timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs");
+        return isKafkajs && !mayBeSarama ? KAFKAJS : OTHER;
     }
 
     /**
@@ -77,6 +84,19 @@ public enum ClientProfile {
      */
     public long gapNanos() {
         return this == KAFKAJS ? KAFKAJS_GAP_NANOS : 0;
+    }
+
+    /** Whether a change of leader can make it lose or reorder messages, even with idempotence. Sarama's retries race its newer batches. */
+    public boolean isFragile() {
+        return this == KAFKAJS || this == SARAMA;
+    }
+
+    /**
+     * Whether it must be told at once that a batch is out of order. Sarama raises its epoch whenever it gives up on a message, and then
+     * sends those that wait with their old sequences. While it retried them, more would be numbered and spoilt, for ever.
+     */
+    public boolean sendsStaleSequences() {
+        return this == SARAMA;
     }
 
     /** Without idempotence, these go on sending newer batches while a refused one waits for its retry. */

@@ -161,6 +161,10 @@ public final class InFlightRequest {
         return connection.software.equals(RequestContext.JAVA_CLIENT);
     }
 
+    public boolean isFromSarama() {
+        return connection.software.equals(RequestContext.SARAMA);
+    }
+
     public boolean isFromLibrdkafka() {
         return RequestContext.isLibrdkafka(connection.software);
     }

@@ -1,23 +1,21 @@
 package quire.simulator.scenarios;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import quire.simulator.Attempt.Content;
-import quire.model.Outcome;
-import static java.time.Duration.ofMinutes;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.tiering.SimulatedBucket;
 import quire.feature.tiering.write.UploadService;
+import quire.model.Outcome;
 import quire.simulator.Attempt;
+import quire.simulator.Attempt.Content;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedPartition;
 import quire.spi.BucketSettings;
@@ -53,14 +51,16 @@ class BucketOutageTest {
     void aRetryWhoseOriginalIsInTheBucketIsConfirmedDuringAnOutage() {
         SimulatedPartition clicks = partitions.getFirst();
         IntStream.range(0, 7)
-                .forEach(sequence -> clicks.produce(Content.idempotent("paid", 7, sequence)).awaitAcknowledged());
+                .forEach(sequence ->
+                        clicks.produce(Content.idempotent("paid", 7, sequence)).awaitAcknowledged());
         cluster.runFor(ofMinutes(75));
         cluster.bucket().inject(SimulatedBucket.Fault.SHORT_READ, 1);
 
         clicks.produce(Content.idempotent("paid", 7, 0)).awaitOutcome();
         cluster.runFor(ofSeconds(4));
 
-        assertThat(clicks.produce(Content.idempotent("paid", 7, 0)).awaitOutcome()).matches(Outcome::isStored);
+        assertThat(clicks.produce(Content.idempotent("paid", 7, 0)).awaitOutcome())
+                .matches(Outcome::isStored);
     }
 
     @Test

@@ -80,7 +80,9 @@ public final class Restore {
                 errand,
                 place,
                 source.clusterId(),
-                isDone || (asOfMillis.isEmpty() && earlier.isUnderWay()) ? OptionalLong.of(earlier.asOfMillis()) : asOfMillis);
+                isDone || (asOfMillis.isEmpty() && earlier.isUnderWay())
+                        ? OptionalLong.of(earlier.asOfMillis())
+                        : asOfMillis);
         Instant stated = Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS);
         errand.require(
                 !isDone,
@@ -89,8 +91,7 @@ public final class Restore {
         plan = checked;
         errand.require(
                 acceptsMissing || checked.missing().isEmpty(),
-                "messages from before %s may be missing, so nothing has been changed"
-.formatted(stated));
+                "messages from before %s may be missing, so nothing has been changed".formatted(stated));
 
         SavedCatalog saved = checked.catalog();
         var sources = Stream.concat(Stream.of(source), saved.restoration().sources().stream())

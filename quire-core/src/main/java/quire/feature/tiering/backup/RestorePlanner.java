@@ -166,7 +166,9 @@ final class RestorePlanner {
         long leastEpoch = journal < olderJournals ? 0 : catalogs.getFirst().epoch();
         return folderOf(journal)
                 .list()
-                .thenApply(names -> names.stream().filter(name -> name.epoch() >= leastEpoch).toList());
+                .thenApply(names -> names.stream()
+                        .filter(name -> name.epoch() >= leastEpoch)
+                        .toList());
     }
 
     private int countOlderJournals() {
@@ -238,12 +240,11 @@ final class RestorePlanner {
         for (int searched = -1; searched < kinds.size(); ) {
             int first = kinds.size();
             searched = first;
-            errand.forEachJournal(
-                    JOURNALS_PER_SEARCH, index -> backupsOf(first + index), (names, index) -> {
-                        if (!eligible(names).isEmpty()) {
-                            kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
-                        }
-                    });
+            errand.forEachJournal(JOURNALS_PER_SEARCH, index -> backupsOf(first + index), (names, index) -> {
+                if (!eligible(names).isEmpty()) {
+                    kinds.addAll(Collections.nCopies(first + index + 1 - kinds.size(), JournalKind.QUIET));
+                }
+            });
         }
         return kinds;
     }

@@ -143,7 +143,8 @@ final class PartitionWrite implements Consumer<AppendResult> {
                 client.mayRestamp() || stamped != null,
                 fingerprint(),
                 client.reusesSequences(),
-                isAlone && arrival != null && arrival.refusedForNanos() < client.originalPatienceNanos());
+                isAlone && arrival != null && arrival.refusedForNanos() < client.originalPatienceNanos(),
+                client.isFragile());
     }
 
     /** Without a digest, an idempotent client that may restamp a lone message is left to the stored header, which sees through a new time. */
@@ -192,7 +193,9 @@ final class PartitionWrite implements Consumer<AppendResult> {
     @Override
     public void accept(AppendResult result) {
         this.result = result;
-        error = errorFor(result.outcome());
+        error = result.isEarly() && client.sendsStaleSequences()
+                ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                : errorFor(result.outcome());
         answer.setBaseOffset(result.baseOffset()).setLogStartOffset(result.startOffset());
         if (result.outcome() == Outcome.ALREADY_STORED) {
             answer.setBaseOffset(client.unknownOffset());

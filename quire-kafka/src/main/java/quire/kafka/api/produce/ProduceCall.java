@@ -279,12 +279,12 @@ final class ProduceCall {
         }
     }
 
-    /** A refusal of one partition would have such a client send what was stored for the others again, under new sequences. */
+    /** A refusal of one partition would have kafkajs send what was stored for the others again, under new sequences. For Sarama it is final. */
     private int wentBackInEpoch(PartitionWrite write) {
         int epoch = write.wentBackInEpoch();
-        return epoch == Broker.NO_EPOCH && writes.size() > 1 && write.client.reusesSequences()
-                ? Broker.CANNOT_GO_BACK
-                : epoch;
+        boolean isHarmedByRefusal =
+                write.client.sendsStaleSequences() || (writes.size() > 1 && write.client.reusesSequences());
+        return epoch == Broker.NO_EPOCH && isHarmedByRefusal ? Broker.CANNOT_GO_BACK : epoch;
     }
 
     /**
