@@ -10,7 +10,7 @@ empties the piece's list, as retention should, and the hole was recorded only if
 It takes two lost disks and damage on the third during a move, but the fix is to record a piece's own hole even if it is sealed. `AuditKeepsIntactMessagesTest` has that case now.
 
 **A partition without an id for its jump was refused in silence.** It takes 119 moves and nine accepted losses within one message's retention, or fewer losses after more moves under data format 8.
-Its leader now logs it and `quire status` names it, with the offset to delete up to. Skipping to a free id would end the refusal, but every route assumes that the piece before has the number before. That wasn't built.
+Its leader now logs it and `quire status` names it, with the offset to delete up to. A jump has since learnt to [skip to a free id](../bugs/recovery/a-jump-without-an-id.md).
 
 ## Under load
 

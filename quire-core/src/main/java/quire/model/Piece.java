@@ -2,6 +2,8 @@ package quire.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -44,15 +46,21 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
         return count() < MAX_PIECES && areNextIdsFree(1 + IDS_KEPT_FOR_JUMPS);
     }
 
-    /** The same for a jump after an accepted loss. */
-    public boolean canJump() {
-        return areNextIdsFree(1);
+    /** How many of the next numbers have the ids of listed pieces, and so must be passed over by a jump. Empty if no id is free. */
+    public OptionalInt takenIdsAhead() {
+        return IntStream.range(0, PieceIds.LATER_SLOTS - 1)
+                .filter(this::isIdFree)
+                .findFirst();
     }
 
     private boolean areNextIdsFree(int count) {
+        return IntStream.range(0, count).allMatch(this::isIdFree);
+    }
+
+    private boolean isIdFree(int beyondNext) {
         return history.stream()
-                .noneMatch(row ->
-                        row.number() > 0 && Math.floorMod(row.number() - number - 1, PieceIds.LATER_SLOTS) < count);
+                .noneMatch(row -> row.number() > 0
+                        && Math.floorMod(row.number() - number - 1, PieceIds.LATER_SLOTS) == beyondNext);
     }
 
     /** Null if the earlier pieces retain nothing. */

@@ -209,16 +209,23 @@ public final class PartitionMover {
         }
     }
 
-    /** A write waits for it, and it stays in its journal. So neither an audit nor a missing replica holds it up. */
+    /**
+     * A write waits for it, and it stays in its journal. So neither an audit nor a missing replica holds it up. But one that passes over
+     * ids needs an audit of its own, which relays its handoff, and which the end of an earlier one must not cut short.
+     */
     private void decideJump(Ready asked, PendingCommit pending) {
         if (state.catalog().routeOf(asked.move().partitionId()) instanceof Route route
                 && route.journal() == asked.journal()
                 && route.piece() == asked.move().piece()
                 && state.mustJump(route)
-                && !state.audit().routesInDoubt()) {
+                && !state.audit().routesInDoubt()
+                && !(asked.move().takenIds() > 0 && state.audit().isUnderWay())) {
             JournalRow row = pending.topology().journal(route.journal());
             if (row.epoch() == asked.epoch() && row.isLedBy(asked.leader())) {
-                commit(route, row, row, pending);
+                commit(route.passingOver(asked.move().takenIds()), row, row, pending);
+                if (asked.move().takenIds() > 0) {
+                    pending.add(new Change.PutAudit(state.audit().restartedIn(state.version() + 1)));
+                }
             }
         }
     }

@@ -60,7 +60,7 @@ public final class JournalMoves implements JournalPart {
         this.journal = journal;
         this.toController = node::tellController;
         this.writers = new WriterReports(journal.id(), catalog, node::tellController);
-        this.requests = new MoveRequests(journal, catalog, writers, node::tellController);
+        this.requests = new MoveRequests(journal, cluster, writers, node::tellController);
         this.sealer = new PieceSealer(journal.replica(), catalog, cluster::bookmark);
         this.source = new HandoffSource(journal, network, node::announceMove);
         this.continuer = new PieceContinuer(journal, cluster, network);

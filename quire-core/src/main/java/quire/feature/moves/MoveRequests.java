@@ -3,6 +3,7 @@ package quire.feature.moves;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Move;
 import quire.model.metadata.Route;
@@ -33,15 +35,18 @@ final class MoveRequests {
     private static final Logger LOG = LoggerFactory.getLogger(MoveRequests.class);
 
     private final JournalContext journal;
+    private final ClusterState cluster;
     private final Catalog catalog;
     private final WriterReports writers;
     private final Consumer<ReadyToMove> toController;
     private final Set<Move> jumps = new LinkedHashSet<>();
     private final Set<Move> jumpsWithoutId = new LinkedHashSet<>();
 
-    MoveRequests(JournalContext journal, Catalog catalog, WriterReports writers, Consumer<ReadyToMove> toController) {
+    MoveRequests(
+            JournalContext journal, ClusterState cluster, WriterReports writers, Consumer<ReadyToMove> toController) {
         this.journal = journal;
-        this.catalog = catalog;
+        this.cluster = cluster;
+        this.catalog = cluster.catalog();
         this.writers = writers;
         this.toController = toController;
     }
@@ -68,7 +73,15 @@ final class MoveRequests {
 
     /** A write waits for the partition to be continued here, above the offsets that it may have lost. */
     void wantJump(Route route) {
-        jumps.add(Move.of(route, journal.id()));
+        int taken = journal.replica().state().partition(route.pieceId()) instanceof Partition held
+                ? takenIdsAhead(held).orElse(0)
+                : 0;
+        jumps.add(Move.of(route, journal.id()).passingOver(taken));
+    }
+
+    private OptionalInt takenIdsAhead(Partition held) {
+        OptionalInt taken = held.piece().takenIdsAhead();
+        return taken.orElse(0) == 0 || cluster.versions().allows(2) ? taken : OptionalInt.empty();
     }
 
     /** Whoever wants a jump asks again until the route has changed. */
@@ -91,11 +104,11 @@ final class MoveRequests {
         return jumpsWithoutId.stream().map(this::whyWithoutId).toList();
     }
 
-    /** Null unless the jump is still due, and the next piece's id is an old piece's. */
+    /** Null unless the jump is still due, and has no id for its piece. */
     private @Nullable String whyWithoutId(Move jump) {
         if (isRoutedHere(jump)
                 && journal.replica().state().partition(jump.pieceId()) instanceof Partition held
-                && !held.piece().canJump()
+                && takenIdsAhead(held).isEmpty()
                 && catalog.topicOfPartition(jump.partitionId()) instanceof Topic topic) {
             SealedPiece oldest = held.piece().history().stream()
                     .filter(row -> row.number() > 0)
@@ -137,7 +150,7 @@ final class MoveRequests {
                 && held.piece().number() == move.piece()
                 && !held.piece().sealed()
                 && (move.to() == journal.id()
-                        ? held.piece().canJump()
+                        ? takenIdsAhead(held).equals(OptionalInt.of(move.takenIds()))
                         : held.piece().canMoveOn())
                 && !wouldHarmWriters(move, held);
     }

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.Queues;
 import quire.model.JournalMessage;
+import quire.model.PieceIds;
 import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
@@ -77,7 +78,11 @@ final class JournalQueues implements JournalPart {
     @Override
     public void onRoutedAway(Route route, boolean isLeading) {
         if (led != null) {
-            led.endQueuesOf(route.previousPieceId());
+            // A jump may have passed over some numbers.
+            int longestStep = route.offsetFloor() == 0 ? 1 : Math.min(route.piece(), PieceIds.LATER_SLOTS - 1);
+            for (int step = 1; step <= longestStep; step++) {
+                led.endQueuesOf(PieceIds.of(route.partitionId(), route.piece() - step));
+            }
         }
     }
 

@@ -34,6 +34,11 @@ public record Route(
         return new Route(partitionId, piece + 1, target.id(), journal, shift, newHome);
     }
 
+    /** With a piece's number that is so much higher. Only an audit continues a partition across such a step. */
+    public Route passingOver(int numbers) {
+        return new Route(partitionId, piece + numbers, journal, from, epochShift, home, version, offsetFloor);
+    }
+
     /** The same, as it is committed in that version of the metadata. */
     public Route committedIn(long newVersion, long floor) {
         return new Route(partitionId, piece, journal, from, epochShift, home, newVersion, floor);

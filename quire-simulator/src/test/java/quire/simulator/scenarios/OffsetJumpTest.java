@@ -259,7 +259,7 @@ class OffsetJumpTest extends LossStory {
 
     @Test
     void aPartitionWithNoIdLeftForAJumpIsNamedInTheStatusUntilItsOldestPieceGoes() {
-        useAllIdsAndLoseOnceMore();
+        jumpAndLoseOnceMore(PieceIds.LATER_SLOTS - 1);
 
         Attempt refused = orders.produce("refused");
         cluster.runFor(ofSeconds(60));
@@ -269,13 +269,30 @@ class OffsetJumpTest extends LossStory {
         deleteBefore(1);
         write("last");
         assertThat(warningsOfRefusals()).isEmpty();
-        assertThat(orders.consumeAll()).hasSize(Piece.IDS_KEPT_FOR_JUMPS + 1).endsWith("last");
+        assertThat(orders.consumeAll()).hasSize(PieceIds.LATER_SLOTS).endsWith("last");
     }
 
     @Test
-    @ExpectedToFail(value = "A piece can take only the next id", withExceptions = AssertionError.class)
+    void aJumpPassesOverTheIdsOfPiecesThatAreRetained() {
+        jumpAndLoseOnceMore(Piece.IDS_KEPT_FOR_JUMPS);
+        long end = orders.consumeAllByOffset().lastKey() + 1;
+
+        assertThat(offsetOf("last")).isGreaterThan(end);
+        cluster.runFor(ofSeconds(5));
+        orders.moveTo(orders.journal() == b ? c : b);
+
+        assertThat(orders.consumeAll())
+                .hasSize(Piece.IDS_KEPT_FOR_JUMPS + 2)
+                .startsWith("kept")
+                .endsWith("last");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each loss ends a piece, and a partition has 127 ids for those",
+            withExceptions = AssertionError.class)
     void aPartitionJumpsAfterAnyNumberOfMovesAndLosses() {
-        useAllIdsAndLoseOnceMore();
+        jumpAndLoseOnceMore(PieceIds.LATER_SLOTS - 1);
 
         Attempt attempt = orders.produce("last");
         cluster.runFor(ofSeconds(60));
@@ -283,9 +300,9 @@ class OffsetJumpTest extends LossStory {
         assertThat(attempt.awaitOutcome()).isEqualTo(Outcome.OK);
     }
 
-    private void useAllIdsAndLoseOnceMore() {
+    private void jumpAndLoseOnceMore(int jumps) {
         useAllIdsThatMovesMay();
-        for (int loss = 0; loss < Piece.IDS_KEPT_FOR_JUMPS; loss++) {
+        for (int loss = 0; loss < jumps; loss++) {
             goBackTo(backUp(orders.journal()));
             write("new");
         }
