@@ -18,3 +18,5 @@ Hot partitions leave their quiet journals only about 12 s after the load begins,
 `MOVES_AND_EQUIPMENT` failed again in the next full run, at 13.9 s, while a build shared four of the machine's cores. Both times it was at the fault after a power cut of all nodes.
 In the second, the cold nodes took 20 s to carry even the hot load, so 14 s of backlog remained when the next fault began. That campaign wasn't compared with `9ae158a8`'s.
 A run of its four faults once each, on cores of its own, kept every promise, with 6.5 s at that fault.
+
+[The cause was traced later](../bugs/replication/cold-nodes-fall-behind.md).
