@@ -16,4 +16,4 @@ A write waits only if some journal avoids the full disks, so never on three node
 
 **Test.** `FullNodesTest.twoFullNodesRefuseNotEven…`.
 
-**The fix is incomplete.** On real nodes with two of five disks full, an independent test still had 11 and 6 writes refused at once, in two runs. By reading, `WaitForRoom` learns of a full disk only at the next tick, while the refusal goes by the present headroom.
+**The fix was [incomplete](disks-filled-between-ticks.md).** On real nodes with two of five disks full, an independent test still had 11 and 6 writes refused at once, in two runs. By reading, `WaitForRoom` learns of a full disk only at the next tick, while the refusal goes by the present headroom.

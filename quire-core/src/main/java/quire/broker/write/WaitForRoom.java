@@ -27,7 +27,8 @@ final class WaitForRoom {
     private final SpaceAdmission space;
     private final LongSupplier nanos;
     private long gaveUpNanos;
-    private boolean mayHaveRoomElsewhere;
+    private boolean hasLookedInThisTick;
+    private boolean hasFoundRoom;
 
     WaitForRoom(LocalJournal journal, LeaderLog log, SpaceAdmission space, LongSupplier nanos) {
         this.journal = journal;
@@ -38,10 +39,10 @@ final class WaitForRoom {
     }
 
     boolean holdsBack(ProducedBatch write) {
-        if (!mayHaveRoomElsewhere
-                || !space.isCrowdedOut(write, log.leader().headroom())
+        if (!space.isCrowdedOut(write, log.leader().headroom())
                 || write.topic().name().equals(Topic.GROUPS)
-                || nanos.getAsLong() - gaveUpNanos < RESPITE_NANOS) {
+                || nanos.getAsLong() - gaveUpNanos < RESPITE_NANOS
+                || !mayHaveRoomElsewhere()) {
             return false;
         }
         if (nanos.getAsLong() - write.arrivedNanos() > (write.isPatient() ? PATIENT_NANOS : IMPATIENT_NANOS)) {
@@ -60,12 +61,29 @@ final class WaitForRoom {
 
     /** Returns whether it may hold writes back. */
     boolean review() {
-        Topology topology = journal.topology();
-        mayHaveRoomElsewhere = log.headroom() <= Headroom.FULL
-                && topology.journals().stream()
-                        .anyMatch(row -> row.kind() == journal.row().kind()
-                                && topology.inSyncNodes(row).size() >= JournalRow.COPIES
-                                && row.replicas().stream().noneMatch(log.leader()::isDiskFullOn));
-        return mayHaveRoomElsewhere;
+        hasLookedInThisTick = false;
+        return log.headroom() <= Headroom.FULL && mayHaveRoomElsewhere();
+    }
+
+    /** Disks fill between ticks, so the first write that finds them full has to look. */
+    private boolean mayHaveRoomElsewhere() {
+        if (!hasLookedInThisTick) {
+            hasLookedInThisTick = true;
+            Topology topology = journal.topology();
+            hasFoundRoom = canGoOnWithoutFullDisk(topology)
+                    || topology.journals().stream()
+                            .anyMatch(row -> row.kind() == journal.row().kind()
+                                    && topology.inSyncNodes(row).size() >= JournalRow.COPIES
+                                    && row.replicas().stream().noneMatch(log.leader()::isDiskFullOn));
+        }
+        return hasFoundRoom;
+    }
+
+    /** A member that alone is full is about to leave the in-sync set. */
+    private boolean canGoOnWithoutFullDisk(Topology topology) {
+        return topology.inSyncNodes(journal.row()).stream()
+                        .filter(node -> !log.leader().isDiskFullOn(node))
+                        .count()
+                >= JournalRow.MIN_COPIES;
     }
 }
