@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus;
 import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
@@ -46,6 +47,24 @@ class CatchUpTest extends OneJournalStory {
 
         assertThat(bytesCopiedBy(c)).isBetween(100L * 500, 101L * 600);
         assertThat(orders.consumeAllFrom(c)).hasSize(300);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A write needs a second copy of all that came before it",
+            withExceptions = AssertionError.class)
+    void writesResumeWithinTenSecondsThoughTheOnlyOtherReplicaIsFarBehind() {
+        c.kill();
+        orders.fill(2000);
+        cluster.network().limitLinksOf(a, 50_000);
+
+        b.kill();
+        c.start();
+        cluster.runFor(ofSeconds(9));
+        var write = orders.produceVia(a, "paid");
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(write.wasAcknowledged()).isTrue();
     }
 
     @Test

@@ -18,12 +18,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Message;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Move;
 import quire.model.metadata.NodeCondition;
+import quire.protocol.ReplicationMessage;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -191,6 +193,27 @@ class NodeHealthTest {
 
         assertThat(last.journalsLed()).isZero();
         assertThat(pinned.produce("paid").latency()).isLessThan(ofMillis(10));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A change of leader could reorder its fragile writers",
+            withExceptions = AssertionError.class)
+    void aNodeThatStaysSlowLosesItsHotJournalThoughItsDiskIsFast() {
+        SimulatedPartition pinned = pinAHotJournalOfTheLastNode();
+        Skew.quiet(cluster, partitions.subList(1, 10));
+
+        for (int step = 0; step < 200; step++) {
+            var late = cluster.network()
+                    .hold(sent -> sent.to() == last.id() && sent.message() instanceof ReplicationMessage.Append);
+            cluster.runFor(ofMillis(200));
+            late.deliver();
+        }
+
+        if (last.condition() != SLOW_WRITES) {
+            throw new IllegalStateException("The node is " + last.condition());
+        }
+        assertThat(pinned.leader()).isNotEqualTo(last);
     }
 
     @Test

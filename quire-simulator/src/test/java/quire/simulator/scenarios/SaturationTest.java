@@ -186,6 +186,14 @@ class SaturationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "From outside, it looks like a node that has died", withExceptions = AssertionError.class)
+    void aNodeThatSuddenlyGetsNoCpuForTwoSecondsKeepsItsJournals() {
+        runInSlices(ofSeconds(2), ofMillis(1));
+
+        assertThat(epochs()).isEqualTo(firstEpochs);
+    }
+
+    @Test
     void theLastNodeToAnswerAfterAStallOfMostIsNotFenced() {
         var most = cluster.network().hold(sent -> sent.message() instanceof ToController && sent.from() != busy.id());
         var last = cluster.network().hold(sent -> sent.message() instanceof ToController && sent.from() == busy.id());
