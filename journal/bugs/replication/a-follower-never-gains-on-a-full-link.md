@@ -1,11 +1,29 @@
-# Open: a follower never gains on a full link
-<!-- index: Replication and failover | open; it gets the same share of the link as the follower that is in sync -->
+# A follower never gained on a full link
+<!-- index: Replication and health | its journals now append half of what it flushes, until it has joined -->
 
 **Found by** an independent test of health, with three nodes and producers that filled the leader's link of 40 Mbit/s.
 
-**How it shows.** After a clean restart or a pause of 3 s, the follower stayed unready for all of 90 s, in 3 runs of 3. It recovered when the producers stopped.
+**How it showed.** After a clean restart or a pause of 3 s, the follower stayed unready for all of 90 s, in 3 runs of 3. It recovered when the producers stopped.
 Release 0.2.0 did the same after a restart, but not after a pause, in one run each.
 
-**Cause,** by reading. `JoinGate` makes commits wait only for a follower within 500 ms of the committed end. One that is further behind is sent entries as fast as new ones commit, so it stays as far behind.
+**Cause.** `JoinGate` makes commits wait only for a follower within 500 ms of the committed end. One that was further behind got at best as much of the link as the other follower, and on real nodes a quarter of it.
+One whose entries had all been sent, but still stood in the link, didn't count as close either.
 
-**Open.** No fix has been tried. Commits would have to slow down while a follower isn't gaining.
+**Fix.** `RejoinPace` decides for each follower's node when to make room, and each journal keeps its own `RejoinBudget`. Entries in a full link count as unsent.
+
+These were tried on three real nodes, with eight librdkafka producers of 600 KB batches and a quiet one, in one run each:
+
+| design | result |
+|---|---|
+| Each journal decides alone, watching for 2 s and pacing for 5 | Passed in the simulator. Real journals saw too few batches to decide alike, and the unpaced ones took the room. Still out after 60 s |
+| The same turns, decided for the node | The follower lost in each watch what it had gained. Still out |
+| Pacing goes on while it helps; a hold lasts 2 s at most | One batch in 2 s from each journal still filled the link. Still out |
+| A hold lasts 5 s at most; one poor turn ends pacing for 30 s | Back after 47 s. Its last turn looked poor, so it was still out 60 s after the next fault |
+| **The first poor turn is forgiven** | Back 48 s after a restart, and 25 s after a pause |
+
+Making commits wait for the follower at once wasn't built. They would stop for as long as its backlog takes, and after 2.3 s the leader refuses writes in doubt.
+
+**Cost.** Producers got 2.0 to 2.2 MB/s meanwhile, against 2.35 with three replicas in sync and 3.9 with two. Their slowest write took 5 to 9 s instead of 3.
+A follower with a narrow link of its own slows its journals for 3 s a minute, unless it is demoted.
+
+**Test.** `RejoinOnAFullLinkTest`.

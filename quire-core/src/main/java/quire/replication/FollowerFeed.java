@@ -22,6 +22,7 @@ import quire.protocol.ReplicationMessage.TooFarBehind;
 final class FollowerFeed {
     private static final int MAX_APPEND_BYTES = 512 << 10;
     private static final int MAX_UNFLUSHED_BYTES = 4 << 20;
+    private static final int LIGHT_BYTES = 64 << 10;
     private static final int REPEAT_TICKS = 3;
     private static final int READERS_TICKS = 3 * Ticks.PER_SECOND;
     private static final long UNKNOWN = -1;
@@ -34,6 +35,7 @@ final class FollowerFeed {
     private final JournalLog log;
     private final JournalClock clock;
     private final Network network;
+    private final RejoinBudget budget;
     private final ArrayDeque<Sent> unflushed = new ArrayDeque<>();
     private int unflushedBytes;
 
@@ -53,13 +55,14 @@ final class FollowerFeed {
     private long knownCommittedEnd;
     private int ticksSinceExchange;
 
-    FollowerFeed(Member follower, JournalRow row, JournalLog log, JournalClock clock, Network network) {
+    FollowerFeed(Member follower, JournalRow row, JournalLog log, JournalClock clock, ReplicationContext node) {
         this.progress = new ReplicaProgress(follower);
         this.journal = row.id();
         this.epoch = row.epoch();
         this.log = log;
         this.clock = clock;
-        this.network = network;
+        this.network = node;
+        this.budget = new RejoinBudget(node.rejoinPaceOf(follower.node()));
         send(new Probe(journal, epoch));
     }
 
@@ -105,6 +108,7 @@ final class FollowerFeed {
         while (!unflushed.isEmpty() && unflushed.getFirst().end() <= ack.flushedEnd()) {
             int bytes = unflushed.removeFirst().bytes();
             unflushedBytes -= bytes;
+            budget.onFlushed(bytes);
             backlogWindowBytes = Math.min(backlogWindowBytes + bytes / 4, MAX_UNFLUSHED_BYTES);
         }
     }
@@ -119,6 +123,20 @@ final class FollowerFeed {
 
     boolean hasSentEverything() {
         return nextPosition == log.end();
+    }
+
+    /** @param isWanted whether commits don't wait for it, but would if it caught up */
+    void tickBudget(boolean isWanted) {
+        budget.tick(isWanted && isStreaming());
+    }
+
+    void onAppended(int bytes) {
+        budget.onAppended(bytes);
+    }
+
+    /** A journal that has little on its way isn't what fills the link. */
+    boolean holdsBack(int bytes) {
+        return unflushedBytes > LIGHT_BYTES && budget.holdsBack(bytes);
     }
 
     /** @param takesEntries false for a follower with a full disk, unless commits wait for it */

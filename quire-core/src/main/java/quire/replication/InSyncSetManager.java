@@ -77,7 +77,11 @@ final class InSyncSetManager {
             }
         }
 
-        feeds.values().forEach(feed -> gate.observe(feed, set.awaited().contains(feed.progress.member)));
+        for (FollowerFeed feed : feeds.values()) {
+            boolean isAwaited = set.awaited().contains(feed.progress.member);
+            gate.observe(feed, isAwaited);
+            feed.tickBudget(!isAwaited && isWelcome(feed.progress, topology));
+        }
         review(topology);
         gate.markCommittedEnd();
     }
@@ -147,8 +151,7 @@ final class InSyncSetManager {
                 continue;
             }
             gate.startTrial(progress, tick);
-            if (shortHanded
-                    || (gate.hasWaitedEnough(feed, tick) && isOnDuty(progress, topology) && !progress.isDiskFull())) {
+            if (shortHanded || (gate.hasWaitedEnough(feed, tick) && isWelcome(progress, topology))) {
                 progress.forgive();
                 set.startJoining(progress.member);
             }
@@ -193,6 +196,10 @@ final class InSyncSetManager {
 
     private static boolean isLagging(ReplicaProgress progress) {
         return progress.laggingTicks() > MAX_LAG_TICKS;
+    }
+
+    private static boolean isWelcome(ReplicaProgress progress, Topology topology) {
+        return isOnDuty(progress, topology) && !progress.isDiskFull();
     }
 
     private static boolean isOnDuty(ReplicaProgress progress, Topology topology) {

@@ -76,7 +76,7 @@ final class JoinGate {
 
     /** Close behind, and taking entries as fast as its link allows. */
     private boolean isTrailing(FollowerFeed feed) {
-        return !feed.hasSentEverything() && hasReached(feed, committedEnds[TRAIL_TICKS - 1]);
+        return (!feed.hasSentEverything() || feed.isLinkFull()) && hasReached(feed, committedEnds[TRAIL_TICKS - 1]);
     }
 
     private boolean hasReached(FollowerFeed feed, long end) {

@@ -60,7 +60,20 @@ public final class JournalLeader {
     public Entry append(Payload payload) {
         Entry entry = new Entry(log.end(), inSync.row().epoch(), clock.nowMillis(), payload);
         log.append(entry);
+        for (FollowerFeed feed : feeds.values()) {
+            feed.onAppended(payload.sizeBytes());
+        }
         return entry;
+    }
+
+    /** Whether a batch of that size should wait, so that a follower can catch up: see {@link RejoinPace}. */
+    public boolean holdsBackForFollower(int bytes) {
+        for (FollowerFeed feed : feeds.values()) {
+            if (feed.holdsBack(bytes)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the round that, once confirmed, shows that this node still led after this call. */

@@ -18,6 +18,8 @@ public interface ReplicationContext extends Network {
 
     boolean hearsController();
 
+    RejoinPace rejoinPaceOf(int follower);
+
     /** May be lost; the caller repeats it until the journal's row shows the result. */
     void ask(JournalRequest request);
 }

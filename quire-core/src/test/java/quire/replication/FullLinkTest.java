@@ -130,6 +130,11 @@ class FullLinkTest {
         }
 
         @Override
+        public RejoinPace rejoinPaceOf(int follower) {
+            return new RejoinPace();
+        }
+
+        @Override
         public Member self() {
             return LEADER;
         }

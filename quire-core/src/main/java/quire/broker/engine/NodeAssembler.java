@@ -234,7 +234,7 @@ final class NodeAssembler {
         services.add(calls);
         services.add(new ClockCheck(config, cluster, clock, host::elapsedNanos, messenger));
         services.add(frontEndCalls);
-        services.everyTick(quietWindow::tick, hotWindow::tick);
+        services.everyTick(quietWindow::tick, hotWindow::tick, messenger::tick);
         services.add(spaceAdmission);
         services.add(bucket);
         services.add(evicted);

@@ -1,5 +1,7 @@
 package quire.broker.link;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import quire.broker.status.Telemetry;
 import quire.model.Message;
@@ -9,6 +11,7 @@ import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.protocol.ControlMessage;
+import quire.replication.RejoinPace;
 import quire.replication.ReplicationContext;
 import quire.spi.PeerCalls;
 
@@ -20,6 +23,7 @@ public final class NodeMessenger implements ReplicationContext {
     private final LongSupplier headroom;
     private final Telemetry telemetry;
     private final PeerCalls calls;
+    private final Map<Integer, RejoinPace> rejoinPaces = new HashMap<>();
 
     public NodeMessenger(
             Member self, Network network, ControllerContact contact, LongSupplier headroom, Telemetry telemetry) {
@@ -51,6 +55,15 @@ public final class NodeMessenger implements ReplicationContext {
     @Override
     public boolean isLinkFull(int node) {
         return network.isLinkFull(node);
+    }
+
+    @Override
+    public RejoinPace rejoinPaceOf(int follower) {
+        return rejoinPaces.computeIfAbsent(follower, _ -> new RejoinPace());
+    }
+
+    public void tick() {
+        rejoinPaces.forEach((node, pace) -> pace.tick(isLinkFull(node)));
     }
 
     @Override

@@ -118,7 +118,9 @@ public final class WritePath {
     }
 
     private boolean isHeldBack(ProducedBatch write) {
-        return waitForRoom.holdsBack(write) || spaceAdmission.holdsBack(write, archiveBytes(write));
+        return log.leader().holdsBackForFollower(write.batch().length())
+                || waitForRoom.holdsBack(write)
+                || spaceAdmission.holdsBack(write, archiveBytes(write));
     }
 
     private long archiveBytes(ProducedBatch write) {
