@@ -15,7 +15,7 @@ public final class TokenBucket {
 
     public void spend(long amount, long perSecond, long nowNanos) {
         drain(perSecond, nowNanos);
-        spent += amount;
+        spent = Math.max(0, spent + amount);
     }
 
     /** Lets off what would take longer than this to pay. */

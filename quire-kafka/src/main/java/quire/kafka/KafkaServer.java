@@ -174,6 +174,12 @@ public final class KafkaServer implements AutoCloseable {
         return port.progress();
     }
 
+    /** Reads what waits for a debt. Clients retry what a close leaves unanswered, and Java does so in reverse order. */
+    public void beginStop() {
+        accounts.waiveDebts();
+        loops().forEach(Loop::attendAll);
+    }
+
     /** Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. */
     @Override
     public void close() {

@@ -26,6 +26,17 @@ public record TcpInfo(long deliveredBytes, long undeliveredBytes, long queueMicr
     private static final int SENT_AT = 200;
     private static final int REPEATED_AT = 208;
 
+    /** Empty when {@link #of} is. */
+    public static Optional<Integer> roundTripMicros(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket && channel.isActive()
+                    ? Optional.of((int) socket.tcpInfo().rtt())
+                    : Optional.empty();
+        } catch (ChannelException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Empty if it is closed, and elsewhere than on Linux. Any thread may call it. */
     public static Optional<TcpInfo> of(Channel channel) {
         if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {

@@ -80,6 +80,39 @@ class QuotaTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteInDebtIsNotAppendedIfItsClientsHangUpIsStuckBehindIt(boolean madeTheDebt) throws IOException {
+        try (TestServer open = new TestServer();
+                RawClient patient = new RawClient(open.port);
+                RawClient impatient = new RawClient(open.port)) {
+            open.broker.createTopic("acme.orders", 1);
+            limit(open, "acme", Map.of(Quota.BYTES_IN, SCANT));
+            patient.ping();
+            impatient.ping();
+            write(madeTheDebt ? impatient : patient, "acme.orders");
+            Requests.send(impatient, "acme.orders", 0, Requests.batch("given up"));
+            impatient.hangUpBehind(Requests.produce("acme.orders", 0, Requests.batch("x".repeat(8_000_000))));
+
+            limit(open, "acme", Map.of());
+
+            TestServer.await("the node has noticed", () -> open.stats().connections() == 1);
+            Requests.send(patient, "acme.orders", 0, Requests.batch("next"));
+            assertThat(Requests.acknowledgement(patient).baseOffset()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aStoppingNodeAnswersTheWritesThatWaitForADebt() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_IN, SCANT));
+        write(acme, "acme.orders");
+        Requests.send(acme, "acme.orders", 0, Requests.batch("x".repeat(10_000)));
+
+        node.server.beginStop();
+
+        assertThat(acme.receive(ProduceResponseData.class).throttleTimeMs()).isZero();
+    }
+
     @Test
     void aWriteThatIsStillArrivingAlreadyHoldsUpItsTenantsOtherConnections() {
         node.setQuotas("acme", Map.of(Quota.BYTES_IN, SCANT));

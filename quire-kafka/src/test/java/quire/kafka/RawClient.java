@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,6 +120,14 @@ final class RawClient implements AutoCloseable {
     /** Unlike closing, it never waits for the server. */
     void hangUp() throws IOException {
         socket.shutdownOutput();
+    }
+
+    /** Hangs up behind as much of a large request as the sockets take. */
+    void hangUpBehind(ApiMessage request) throws IOException {
+        CompletableFuture.runAsync(() -> send(request, Requests.PRODUCE_BY_NAME), task -> new Thread(task).start())
+                .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                .join();
+        socket.close();
     }
 
     long bytesWritten() {

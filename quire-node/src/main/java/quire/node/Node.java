@@ -204,6 +204,7 @@ public final class Node implements NodeView {
 
     /** Passes on its leaderships first, as far as there is anybody to take them. */
     public void stop() {
+        kafka.beginStop();
         // Here too, since no journal may be left at the end if the whole cluster is stopping.
         billing.save(LAST_USAGE);
         await(JOURNAL_HANDOVER, engine -> {

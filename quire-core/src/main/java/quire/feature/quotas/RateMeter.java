@@ -56,6 +56,7 @@ public final class RateMeter {
         return nowNanos - shareEndsNanos < 0 ? share : limit;
     }
 
+    /** @param amount negative for a refund */
     public synchronized void spend(long amount, long nowNanos) {
         long perSecond = perSecond(nowNanos);
         bucket.spend(amount, perSecond, nowNanos);
@@ -68,7 +69,7 @@ public final class RateMeter {
             unreported = 0;
             windowStartNanos = nowNanos;
         }
-        unreported += amount;
+        unreported = Math.max(0, unreported + amount);
         if (!isDue && unreported > limit / (2L * nodes)) {
             isDue = true;
             meters.due.add(this);

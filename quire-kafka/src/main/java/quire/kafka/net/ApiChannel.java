@@ -6,6 +6,9 @@ import java.util.concurrent.TimeUnit;
 final class ApiChannel {
     final ApiRoute route;
     final Endpoint endpoint;
+    /** Whether its next request has had to wait for a debt. */
+    boolean wasLeftUnread;
+
     private int unanswered;
     private long pausedAtNanos;
     private long pauseMillis;
@@ -35,6 +38,7 @@ final class ApiChannel {
 
     void started() {
         pauseMillis = 0;
+        wasLeftUnread = false;
         unanswered++;
     }
 

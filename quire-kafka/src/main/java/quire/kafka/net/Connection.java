@@ -1,5 +1,6 @@
 package quire.kafka.net;
 
+import quire.pacing.TcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -55,6 +56,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** A heartbeat may be stuck behind a paused request. They are usually 3 s apart, and a session may be as short as 6 s. */
     private static final int MEMBERS_PAUSE_MILLIS = 2000;
+
+    /** A client is no likelier to give up in a shorter wait than during a commit. */
+    private static final int NOTICEABLE_WAIT_MILLIS = 10;
+
+    /** Also what is assumed behind a front door, or if the kernel doesn't tell. */
+    private static final int LONGEST_ROUND_TRIP_MILLIS = 100;
 
     /** Longer than a stock producer's back-off. */
     private static final int SPARED_SECONDS = 4;
@@ -214,6 +221,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         var doubt = new ConnectionDoubt(loop, lateBytes, silentFrom, socket, () -> mayHideHangUp(route));
         mayBeRepeated = !doubt.settleIfDue();
         return doubt;
+    }
+
+    /** Runs the task when the kernel should know of a hang-up, even one that is stuck behind unread requests. A reply must be due. */
+    void probeClient(Runnable task) {
+        outbox.sendFirstByteAhead();
+        long millis = TcpInfo.roundTripMicros(channel)
+                .filter(_ -> client.equals(channel.remoteAddress()))
+                .map(micros -> 2 + 2L * micros / 1000)
+                .orElse(Long.MAX_VALUE);
+        var _ = loop.after((int) Math.min(millis, LONGEST_ROUND_TRIP_MILLIS), task);
     }
 
     /** Whether we have stopped reading, so that a hang-up can be stuck behind the rest. */
@@ -380,6 +397,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, lane.route.waitMillis(allowance));
         if (waitMillis > 0) {
             loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
+            lane.wasLeftUnread |= waitMillis >= NOTICEABLE_WAIT_MILLIS;
             dropIfAbandoned();
         }
         return waitMillis > 0;

@@ -39,6 +39,7 @@ public final class InFlightRequest {
     private final RequestMemory.Reservation memory;
     private final Share share;
     private final RequestCancellation presence;
+    private final boolean wasLeftUnread;
     /** What its own latest charge left its tenant owing. */
     private volatile int admittedDebtMillis;
 
@@ -60,6 +61,7 @@ public final class InFlightRequest {
         this.memory = memory;
         share = connection.share();
         presence = connection.presence(lane.route);
+        wasLeftUnread = lane.wasLeftUnread;
         admittedDebtMillis = allowance().chargeRequest(header.apiKey(), demand.frameBytes(), demand.items());
     }
 
@@ -109,6 +111,23 @@ public final class InFlightRequest {
     /** Whether its client has gone. Any thread may call this. */
     public boolean isAbandoned() {
         return !connection.isConnected();
+    }
+
+    /** Whether it has waited in its socket for a debt. */
+    public boolean wasLeftUnread() {
+        return wasLeftUnread;
+    }
+
+    /** For a write that wants a reply, and whose client may have given up unseen. If so, the connection is closed instead. */
+    public void ifClientStillWaits(Runnable task) {
+        connection.probeClient(guarded(() -> {
+            if (presence.isGone()) {
+                allowance().refundWrite(demand.frameBytes());
+                giveUp("it left while its tenant was over its quota");
+            } else {
+                task.run();
+            }
+        }));
     }
 
     /** Like {@link #isAbandoned}, for a caller that outlasts the request and shouldn't keep it in memory. */

@@ -135,6 +135,11 @@ public final class Loop implements ReadBarrier.Scheduler {
         }
     }
 
+    /** Has every connection see whether it can go on. Any thread may call this. */
+    public void attendAll() {
+        execute(() -> connections.forEach(Connection::attendSoon));
+    }
+
     CompletableFuture<Void> dismissClients() {
         return WatchedFuture.supplyAsync(() -> List.copyOf(connections), this)
                 .thenComposeAsync(

@@ -30,6 +30,7 @@ final class ResponseQueue {
     private long bytesInSocket;
     private long lastProgressSeconds;
     private boolean flushing;
+    private boolean hasSentFirstByte;
 
     /** For telling a slow reader from a stalled one. */
     private long readingUntilSeconds;
@@ -87,6 +88,10 @@ final class ResponseQueue {
             Reply reply = exchange.encodedReply();
             if (reply != null) {
                 bytes += reply.sizeBytes;
+                if (hasSentFirstByte && reply.pieces.getFirst().readByte() != 0) {
+                    channel.close();
+                }
+                hasSentFirstByte = false;
                 for (ByteBuf piece : reply.pieces) {
                     last = channel.write(piece);
                 }
@@ -94,6 +99,14 @@ final class ResponseQueue {
         }
         if (bytes > 0) {
             send(Objects.requireNonNull(last), bytes);
+        }
+    }
+
+    /** Of the next reply's length, which must be under 16 MiB. A socket that its client has closed answers with a reset. */
+    void sendFirstByteAhead() {
+        if (!hasSentFirstByte) {
+            hasSentFirstByte = true;
+            channel.writeAndFlush(loop.allocator().directBuffer(1).writeByte(0));
         }
     }
 

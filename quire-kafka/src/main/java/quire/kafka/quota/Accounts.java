@@ -29,6 +29,7 @@ public final class Accounts {
     private final Map<String, Account> byTenant = new ConcurrentHashMap<>();
     private final RateMeters rates = new RateMeters();
     private final AtomicInteger pruningSize = new AtomicInteger(FIRST_PRUNING_SIZE);
+    private volatile boolean areDebtsWaived;
 
     /** Has each account once at most. */
     private final Queue<Account> changed = new ConcurrentLinkedQueue<>();
@@ -58,6 +59,15 @@ public final class Accounts {
     /** For the engine to share with other nodes. Until it does, this node allows each tenant its whole rates. */
     public RateMeters rates() {
         return rates;
+    }
+
+    /** For a node that is stopping, and must answer every write that it has been sent. */
+    public void waiveDebts() {
+        areDebtsWaived = true;
+    }
+
+    boolean areDebtsWaived() {
+        return areDebtsWaived;
     }
 
     boolean hasLogins() {

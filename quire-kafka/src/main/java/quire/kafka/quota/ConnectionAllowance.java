@@ -99,6 +99,14 @@ public final class ConnectionAllowance {
         }
     }
 
+    /** One that was given up costs what any other request of its size does, or it would keep its own retry waiting too. */
+    public void refundWrite(int frameBytes) {
+        if (own != null) {
+            own.owe(Quota.BYTES_IN, -frameBytes);
+            own.owe(Quota.REQUESTS, frameBytes / BYTES_PER_REQUEST);
+        }
+    }
+
     /** The debt of the quota that pays for such a request's work beside the event loops. Any thread may ask. */
     public int workDebtMillis(ApiKeys key) {
         return debt(own, key == ApiKeys.PRODUCE ? Quota.BYTES_IN : Quota.REQUESTS);
@@ -222,6 +230,9 @@ public final class ConnectionAllowance {
 
     /** How long such a request is left unread. A debt for writing holds up only writes. */
     public int waitMillis(ApiKeys key) {
+        if (accounts.areDebtsWaived()) {
+            return 0;
+        }
         int forBytes = key == ApiKeys.PRODUCE ? debt(writer, Quota.BYTES_IN) : 0;
         return Math.max(forBytes, debt(own, Quota.REQUESTS));
     }

@@ -96,6 +96,24 @@ final class ProduceCall {
     void start() {
         writes.forEach(write -> write.noteArrival(session.resends));
         session.started();
+        if (exchange.wasLeftUnread()) {
+            unlessGivenUp(this::validate);
+        } else {
+            validate();
+        }
+    }
+
+    /** A client that has timed out sends its batches again. */
+    private void unlessGivenUp(Runnable next) {
+        if (wantsReply) {
+            holdOthersBack();
+            exchange.ifClientStillWaits(next);
+        } else {
+            next.run();
+        }
+    }
+
+    private void validate() {
         if (checks.tryOnLoop()) {
             awaitDebts();
             return;
@@ -133,7 +151,7 @@ final class ProduceCall {
             if (exchange.isAbandoned()) {
                 exchange.giveUp("it left while its tenant was over its quota");
             } else {
-                locate();
+                unlessGivenUp(this::locate);
             }
         });
     }
