@@ -114,6 +114,21 @@ class QuotaTest {
     }
 
     @Test
+    void aDebtOfRequestsLetsOneOfAWorkersPastAfterEachDelivery() {
+        node.setQuotas("acme", Map.of(Quota.REQUESTS, 1L));
+        var worker = new ConnectionAllowance(node.server.accounts());
+        worker.tryConnect("acme");
+        worker.chargeItems(100_000);
+
+        worker.expectAcknowledgements();
+        assertThat(worker.waitMillis(ApiKeys.SHARE_FETCH)).isZero();
+        worker.chargeRequest(ApiKeys.SHARE_FETCH, 100, 1);
+
+        assertThat(worker.wasLetPastADebt()).isTrue();
+        assertThat(worker.waitMillis(ApiKeys.SHARE_FETCH)).isPositive();
+    }
+
+    @Test
     void aWriteThatIsStillArrivingAlreadyHoldsUpItsTenantsOtherConnections() {
         node.setQuotas("acme", Map.of(Quota.BYTES_IN, SCANT));
         try (RawClient second = node.connectAs("acme")) {

@@ -1,6 +1,5 @@
 package quire.kafka.net;
 
-import quire.pacing.TcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,6 +21,7 @@ import quire.model.RequestCancellation;
 import quire.model.WatchedFuture;
 import quire.pacing.LateBytes;
 import quire.pacing.SocketCancellation;
+import quire.pacing.TcpInfo;
 
 /**
  * One client. Its requests take effect in the order sent, since each starts only when those before it have finished. The

@@ -32,6 +32,8 @@ public final class ConnectionAllowance {
     private boolean hasChargedArrivingWrite;
     private boolean isHoldingFetch;
     private long fetchHeldUntilNanos;
+    private boolean awaitsAcknowledgements;
+    private boolean wasLetPastADebt;
 
     public ConnectionAllowance(Accounts accounts) {
         this.accounts = accounts;
@@ -81,6 +83,10 @@ public final class ConnectionAllowance {
     public int chargeRequest(ApiKeys key, int frameBytes, int items) {
         if (own == null) {
             return 0;
+        }
+        if (carriesAcknowledgements(key)) {
+            wasLetPastADebt = awaitsAcknowledgements && debt(own, Quota.REQUESTS) > 0;
+            awaitsAcknowledgements = false;
         }
         boolean isWrite = key == ApiKeys.PRODUCE;
         own.spendRequests(1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST));
@@ -230,11 +236,25 @@ public final class ConnectionAllowance {
 
     /** How long such a request is left unread. A debt for writing holds up only writes. */
     public int waitMillis(ApiKeys key) {
-        if (accounts.areDebtsWaived()) {
+        if (accounts.areDebtsWaived() || (awaitsAcknowledgements && carriesAcknowledgements(key))) {
             return 0;
         }
         int forBytes = key == ApiKeys.PRODUCE ? debt(writer, Quota.BYTES_IN) : 0;
         return Math.max(forBytes, debt(own, Quota.REQUESTS));
+    }
+
+    private static boolean carriesAcknowledgements(ApiKeys key) {
+        return key == ApiKeys.SHARE_FETCH || key == ApiKeys.SHARE_ACKNOWLEDGE;
+    }
+
+    /** A reply is about to give a worker jobs. Their locks run from then on, so no debt holds up its next request. */
+    public void expectAcknowledgements() {
+        awaitsAcknowledgements = true;
+    }
+
+    /** Whether a worker's latest request came in that way. It gets no more jobs, or it would never wait. */
+    public boolean wasLetPastADebt() {
+        return wasLetPastADebt;
     }
 
     /**

@@ -95,7 +95,7 @@ final class ShareFetchCall {
         then(Whereabouts.of(session.partitions(), hasNewPartitions, view, loop), whereabouts -> {
             acknowledged = acknowledgements.submit(sessions.desk, session.worker, whereabouts);
             call.releaseRequest();
-            if (maxMessages > 0) {
+            if (maxMessages > 0 && !call.allowance().wasLetPastADebt()) {
                 claim(whereabouts);
             } else {
                 then(acknowledged, _ -> reply(List.of()));
@@ -219,6 +219,7 @@ final class ShareFetchCall {
                 && view.caller().mayOnGroup(AclOperation.READ, session.group)
                 && records.loan.lease().trySend()) {
             call.allowance().billRead(records.here.topic(), records.sizeBytes());
+            call.allowance().expectAcknowledgements();
             return true;
         }
         records.release();
