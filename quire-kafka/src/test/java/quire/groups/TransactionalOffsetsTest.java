@@ -41,6 +41,7 @@ import quire.kafka.InMemoryBroker;
 import quire.kafka.ScriptedTransactions;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Outcome;
+import quire.model.entry.Placeholder;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
@@ -91,6 +92,37 @@ class TransactionalOffsetsTest {
         end(1, 1, true);
 
         assertThat(stableOffset()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 20", "false, 5"})
+    void aPendingOffsetWhoseTombstoneMayBeLostHasNoPartInItsProducersNextTransaction(boolean commits, long expected) {
+        groups.commit(5);
+        sendAndLoseWhatFollows();
+
+        assertThat(send(1, 2, 20)).isEqualTo(Errors.NONE);
+        groups.failOver();
+        end(1, 1, true);
+        end(1, 2, commits);
+
+        assertThat(stableOffset()).isEqualTo(expected);
+    }
+
+    @Test
+    void aPendingOffsetWhoseTombstoneMayBeLostIsNotCommittedAgain() {
+        groups.commit(50);
+        sendAndLoseWhatFollows();
+
+        end(1, 1, true);
+
+        assertThat(stableOffset()).isEqualTo(50);
+    }
+
+    private void sendAndLoseWhatFollows() {
+        assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
+        groups.appendToShard(GROUP, Placeholder.PLAIN.toMarker().toBatch());
+        groups.failOver();
+        assertThat(groups.committedOffset()).isPositive();
     }
 
     @Test

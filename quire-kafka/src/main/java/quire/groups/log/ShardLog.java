@@ -2,7 +2,9 @@ package quire.groups.log;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -113,7 +115,14 @@ public final class ShardLog {
 
     /** The first step of loading. A key whose last value isn't {@code wanted} counts as deleted. */
     public CompletableFuture<Void> buildIndex(BiPredicate<byte[], byte[]> wanted) {
-        return reader.readAll(startOffset, nextOffset, records -> {
+        // Their tombstones may be among what was lost. Were they committed again, they would undo later commits.
+        Set<ByteBuffer> pendingKeys = new HashSet<>();
+        Runnable dropPending = () -> {
+            throwIfEnded();
+            pendingKeys.forEach(key -> index.remove(key.array()));
+            pendingKeys.clear();
+        };
+        return reader.readAll(startOffset, nextOffset, dropPending, records -> {
             throwIfEnded();
             index.makeRoom();
             for (Record record : records) {
@@ -124,6 +133,11 @@ public final class ShardLog {
                 } else {
                     unwantedBefore = record.hasValue() ? nextOffset : unwantedBefore;
                     index.remove(key);
+                }
+                if (RecordKeys.isPending(key) && record.hasValue()) {
+                    pendingKeys.add(ByteBuffer.wrap(key));
+                } else if (RecordKeys.isPending(key)) {
+                    pendingKeys.remove(ByteBuffer.wrap(key));
                 }
             }
             return DONE;

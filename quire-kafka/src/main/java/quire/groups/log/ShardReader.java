@@ -27,8 +27,9 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
 
     interface Visitor extends Function<List<Record>, CompletableFuture<?>> {}
 
-    CompletableFuture<Void> readAll(long startOffset, long endOffset, Visitor visitor) {
-        return readFrom(startOffset, endOffset, LongUnaryOperator.identity(), visitor);
+    /** @param atLoss run between two visits, wherever an operator has given up damaged records */
+    CompletableFuture<Void> readAll(long startOffset, long endOffset, Runnable atLoss, Visitor visitor) {
+        return readFrom(startOffset, endOffset, LongUnaryOperator.identity(), atLoss, visitor);
     }
 
     /** Visits the records at these sorted offsets, and may visit others between them. */
@@ -38,10 +39,11 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
             int next = found < 0 ? -found - 1 : found;
             return next < offsets.length ? offsets[next] : endOffset;
         };
-        return readFrom(0, endOffset, nextWanted, visitor);
+        return readFrom(0, endOffset, nextWanted, () -> {}, visitor);
     }
 
-    private CompletableFuture<Void> readFrom(long from, long endOffset, LongUnaryOperator nextWanted, Visitor visitor) {
+    private CompletableFuture<Void> readFrom(
+            long from, long endOffset, LongUnaryOperator nextWanted, Runnable atLoss, Visitor visitor) {
         long offset = nextWanted.applyAsLong(from);
         if (offset >= endOffset) {
             return WatchedFuture.completedFuture(null);
@@ -49,13 +51,30 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
         // Commits wait for a loading, and the pace of backlogs is at its lowest just after a failover.
         return journal.readForWrite(topic, route(), offset, PIECE_BYTES)
                 .thenComposeAsync(
-                        batches -> {
+                        read -> {
+                            List<CommittedBatch> batches = untilNextLoss(read);
                             List<Record> records = recordsOf(batches, offset, endOffset);
+                            if (isLoss(batches.getFirst())) {
+                                atLoss.run();
+                            }
                             long next = batches.getLast().endOffset();
                             return visitor.apply(records)
-                                    .thenCompose(_ -> readFrom(next, endOffset, nextWanted, visitor));
+                                    .thenCompose(_ -> readFrom(next, endOffset, nextWanted, atLoss, visitor));
                         },
                         executor);
+    }
+
+    /** A shard's only markers are placeholders. */
+    private static boolean isLoss(CommittedBatch batch) {
+        return batch.bytes().isMarker();
+    }
+
+    /** Any losses at the start, and the intact batches that follow them. */
+    private static List<CommittedBatch> untilNextLoss(List<CommittedBatch> batches) {
+        long lost = batches.stream().takeWhile(ShardReader::isLoss).count();
+        long intact =
+                batches.stream().skip(lost).takeWhile(batch -> !isLoss(batch)).count();
+        return batches.subList(0, (int) (lost + intact));
     }
 
     private static List<Record> recordsOf(List<CommittedBatch> batches, long from, long endOffset) {
@@ -68,8 +87,7 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
             if (batch.bytes().baseOffset() > offset) {
                 throw new StepFailedException("offset " + offset + " is missing");
             }
-            // A marker here stands for damaged records that an operator has given up.
-            if (offset < endOffset && !batch.bytes().isMarker()) {
+            if (offset < endOffset && !isLoss(batch)) {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes().array()))
                         .records()
                         .forEach(records::add);
