@@ -69,9 +69,10 @@ final class AbortSearches {
         return search.result;
     }
 
+    /** A batch may begin in a gap, if its piece was trimmed and the record of that was lost. */
     private static boolean isIntact(JournalView state, OffsetRange range) {
         return state.partition(range.partitionId()) instanceof PieceView piece
-                && piece.firstUncleanedOffset() <= range.from();
+                && piece.firstUncleanedOffset() <= piece.piece().gaps().skip(range.from());
     }
 
     private void start(Search search, Aborts.Patience patience) {
