@@ -1,5 +1,5 @@
 # The added schedules, to 20,000
-<!-- index: Testing | 12 of 17,600 failed -->
+<!-- index: Reviews and checks | 12 of 17,600 failed -->
 
 `bin/simulate --seeds 10002401..10020000` ran at 39fe50d8, in about five core-hours. The first 2,400 had run before. Any change to the core shifts the schedules, so replay these at that commit.
 

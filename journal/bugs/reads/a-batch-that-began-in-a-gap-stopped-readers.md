@@ -1,5 +1,5 @@
 # A batch that began in a gap stopped committed readers
-<!-- index: Reads | its aborts were never found after a restore -->
+<!-- index: Fetches and metadata | its aborts were never found after a restore -->
 
 **Found by** random schedule 10016513.
 

@@ -1,5 +1,5 @@
 # The test of a burst of commands raced an election
-<!-- index: Tests | followers that had heard nothing for a second could win a vote as the network healed -->
+<!-- index: Testing and measuring | followers that had heard nothing for a second could win a vote as the network healed -->
 
 **How it showed.** `RatisQuorumTest.aBurstOfSmallCommands…` failed in a full run, on two cores. Alone, it failed 2 of 16 times on two cores and none of 16 on four or eight.
 

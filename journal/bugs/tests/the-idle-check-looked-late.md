@@ -1,5 +1,5 @@
 # The simulator's idle check dated traffic by when it looked
-<!-- index: Tests | the simulator took traffic just before its deadline for late -->
+<!-- index: Testing and measuring | the simulator took traffic just before its deadline for late -->
 
 **How it showed.** In a long run of schedules at 3877a2bd, seed 706572 failed with "an idle cluster flushed, replicated or changed its metadata again".
 

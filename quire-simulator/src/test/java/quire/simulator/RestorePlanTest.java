@@ -264,7 +264,8 @@ class RestorePlanTest {
         SimulatedCluster cluster = start(1);
         SimulatedPartition orders = cluster.createPartition("shop.orders");
         int target = cluster.createPartition("shop.other").journal();
-        var till = new TransactionalProducer(cluster, "shop.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
+        var till =
+                new TransactionalProducer(cluster, "shop.till", TransactionalProducer.Protocol.KIP_890, ofSeconds(30));
         cluster.await(till.init());
         cluster.await(till.write(orders, "paid", 3));
         cluster.await(till.end(true));
@@ -275,9 +276,14 @@ class RestorePlanTest {
         deleteRecords(orders, 1);
         cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
         Remains remains = Remains.of(cluster);
-        remains.objects().keySet().removeIf(key -> key.contains("/" + target + "/") && !before.objects().containsKey(key));
+        remains.objects()
+                .keySet()
+                .removeIf(key ->
+                        key.contains("/" + target + "/") && !before.objects().containsKey(key));
 
-        SimulatedCluster restored = remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll).cluster();
+        SimulatedCluster restored = remains.restore(
+                        remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
+                .cluster();
 
         assertThat(Remains.readAll(restored.partition(orders.id()))).containsKeys(1L, 2L);
     }
