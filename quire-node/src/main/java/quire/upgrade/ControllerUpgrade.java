@@ -26,7 +26,7 @@ public final class ControllerUpgrade {
     @SuppressWarnings("try")
     public static void run(Path storeFolder, Path voterFolder) throws IOException {
         Path voter = VoterIdentity.fileIn(voterFolder);
-        if (!Files.exists(voter) || oldContentOf(voter).isEmpty()) {
+        if (!isKnownToBeOld(voter)) {
             return;
         }
         // The store's lock also covers the controller's files, which the old release may still be using.
@@ -39,6 +39,15 @@ public final class ControllerUpgrade {
             convert(voter);
         }
         LOG.info("Upgraded the controller's files from format {}", OLD_VERSION);
+    }
+
+    /** A file that can't be read is left for the voter, which keeps trying while the rest of the node runs. */
+    private static boolean isKnownToBeOld(Path voter) {
+        try {
+            return oldContentOf(voter).isPresent();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** One that is damaged is left for the voter to repair. */

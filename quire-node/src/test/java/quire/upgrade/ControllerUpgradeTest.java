@@ -1,5 +1,6 @@
 package quire.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,6 +102,23 @@ class ControllerUpgradeTest {
         try (FileDisk disk = FileDisk.at(store)) {
             assertThat(RestoredMark.isIn(disk.list())).isTrue();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"controller/voter", "cluster.version"})
+    void aFileThatCannotBeReadKeepsNoNodeFromStarting(String name) throws IOException {
+        var controllers = NodeConfig.parseControllers("1@127.0.0.1:1000,2@127.0.0.1:2000,3@127.0.0.1:3000");
+        var config = new NodeConfig(
+                1, voter.resolveSibling(""), new Address("127.0.0.1", 1000), controllers, Settings.DEFAULTS);
+        Path unreadable = config.data().resolve(name);
+        Files.deleteIfExists(unreadable);
+        Files.createDirectory(unreadable);
+
+        assertThatCode(() -> {
+                    DataFolder.upgrade(config);
+                    DataFolder.checkControllers(config);
+                })
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -20,14 +20,21 @@ public final class ClusterVersionFile {
     private final Path file;
     private volatile int highest;
 
-    /** A damaged file is passed over, since the controllers still refuse an older build. */
+    /** A damaged or unreadable file is passed over, since the controllers still refuse an older build. */
     public ClusterVersionFile(Path data) throws IOException {
         file = data.resolve(NAME);
-        highest = Files.exists(file)
-                ? ChecksummedFile.read(file)
-                        .map(bytes -> new ByteReader(bytes).int32())
-                        .orElse(0)
-                : 0;
+        highest = Files.exists(file) ? read(file) : 0;
+    }
+
+    private static int read(Path file) throws ChecksummedFile.OtherVersionException {
+        try {
+            return ChecksummedFile.read(file).map(bytes -> new ByteReader(bytes).int32()).orElse(0);
+        } catch (ChecksummedFile.OtherVersionException e) {
+            throw e;
+        } catch (IOException e) {
+            LOG.warn("Could not read the cluster version in {}, and will learn it from the controllers: {}", file, e.toString());
+            return 0;
+        }
     }
 
     public int highest() {
