@@ -17,9 +17,12 @@ Found by repeating `SlowDisksTest` with Ratis's log on, in search of tests that 
 **The run of 9.7 s** showed a mistake in the other test, which is expected to miss 10 s. If the dead node leads none of the topic's partitions, writes need only the new controller's first commit.
 That test now has flushes of 1.5 s. The first commit takes eight of them in a row, so it fails every time.
 
-**Left.** Each new term flushes the log's folder twice, the second time only because Ratis has rewritten `raft-meta.conf`. The dead node is also fenced only by the second commit.
-Mending both would save two flushes of fifteen, and still miss 10 s.
+**One flush less.** Twelve more runs, three at a time on four cores, lost no election, but the slowest still took 18.9 s. Each new term flushed the log's folder twice, the second time only because
+Ratis had replaced `raft-meta.conf`, which every start deletes. `LogFolder` now compares the term's file and the segments' names. It compares the folder's time only once a truncation could have a name used again.
+Flushing the folder beside the segment would save another, but an entry could then be durable before its term.
 
-**Test.** `ElectionTimeoutTest`.
+**Left.** The dead node is fenced only by the new controller's second commit. Mending that would save one flush of fourteen, and still miss 10 s.
+
+**Tests.** `ElectionTimeoutTest`, `DurableNamesTest.theFolderIsFlushedAgainOnly…`.
 
 **Cost.** A thread, for as long as a candidate flushes its vote.

@@ -3,6 +3,11 @@ package quire.quorum;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quire.quorum.disk.LogFolder;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -71,6 +76,33 @@ class DurableNamesTest {
                         .distinct())
                 .as("voters besides the leader")
                 .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "raft-meta.conf, false, 1",
+        "raft-meta, false, 2",
+        "log_inprogress_9, false, 2",
+        "log_inprogress_0, true, 2"
+    })
+    void theFolderIsFlushedAgainOnlyForATermOrASegment(String name, boolean truncates, int expected) throws IOException {
+        Path current = Files.createDirectories(root.resolve("voter/group/current"));
+        Files.writeString(current.resolve("raft-meta"), "earlier");
+        Files.writeString(current.resolve("log_inprogress_0"), "earlier");
+        Files.setLastModifiedTime(current, FileTime.fromMillis(0));
+        var folder = new LogFolder(current);
+        if (truncates) {
+            folder.beforeTruncation();
+        }
+
+        List<Flush> flushes = flushesIn(3, _ -> {
+            folder.flushIfChanged(false);
+            Files.deleteIfExists(current.resolve(name));
+            Files.writeString(current.resolve(name), "later");
+            folder.flushIfChanged(false);
+        });
+
+        assertThat(flushes).filteredOn(flush -> flush.isOf("current")).hasSize(expected);
     }
 
     private List<Flush> flushesIn(int count, Scene scene) throws IOException {

@@ -12,13 +12,22 @@ import org.jspecify.annotations.Nullable;
  * every voter at once, with all that it had acknowledged, or put back an older term and vote.
  */
 public final class LogFolder {
-    private record Listing(FileTime changed, List<SegmentFile> segments) {}
+    private record Listing(String termAndVote, List<SegmentFile> segments, @Nullable FileTime changed) {}
 
     private final Path path;
     private @Nullable Listing flushed;
+    private volatile boolean mayReuseNames;
 
     public LogFolder(Path path) {
         this.path = path;
+    }
+
+    /**
+     * From now on a new segment may have a deleted one's name, which only the folder's time shows. That isn't always compared, since
+     * each term also replaces a file that needn't be durable, and a failover would wait for one more flush.
+     */
+    public void beforeTruncation() {
+        mayReuseNames = true;
     }
 
     /**
@@ -27,7 +36,7 @@ public final class LogFolder {
      * @param isSnapshotArriving if so, the group's folder names it, and without it the next entries follow nothing
      */
     public void flushIfChanged(boolean isSnapshotArriving) throws IOException {
-        var now = new Listing(Files.getLastModifiedTime(path), SegmentFile.list(path));
+        var now = new Listing(TermFile.text(path), SegmentFile.list(path), mayReuseNames ? Files.getLastModifiedTime(path) : null);
         if (now.equals(flushed)) {
             return;
         }

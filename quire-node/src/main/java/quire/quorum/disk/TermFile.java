@@ -29,6 +29,11 @@ final class TermFile {
         return Files.exists(in(logDirectory)) ? storedTerm(in(logDirectory)) : -1;
     }
 
+    /** Empty if it is missing. */
+    static String text(Path logDirectory) throws IOException {
+        return Files.exists(in(logDirectory)) ? Files.readString(in(logDirectory), ISO_8859_1) : "";
+    }
+
     /** Writes one with no vote. */
     static void reset(Path logDirectory, long term) throws IOException {
         Files.createDirectories(logDirectory);

@@ -93,6 +93,12 @@ final class ListenerMachine extends BaseStateMachine {
         }
     }
 
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+        logFolder.beforeTruncation();
+        return WatchedFuture.completedFuture(null);
+    }
+
     /** A snapshot has arrived, and Ratis is about to move it into place. */
     @Override
     public void pause() {
@@ -101,6 +107,7 @@ final class ListenerMachine extends BaseStateMachine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        logFolder.beforeTruncation();
         installing = true;
     }
 
