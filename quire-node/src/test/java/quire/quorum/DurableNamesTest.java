@@ -3,13 +3,10 @@ package quire.quorum;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import quire.quorum.disk.LogFolder;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +15,9 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quire.quorum.disk.LogFolder;
 
 /** A power cut may undo any creation or renaming that no flush of its folder has followed. The JVM records the flushes. */
 @Tag("real-disk")
@@ -85,7 +85,8 @@ class DurableNamesTest {
         "log_inprogress_9, false, 2",
         "log_inprogress_0, true, 2"
     })
-    void theFolderIsFlushedAgainOnlyForATermOrASegment(String name, boolean truncates, int expected) throws IOException {
+    void theFolderIsFlushedAgainOnlyForATermOrASegment(String name, boolean truncates, int expected)
+            throws IOException {
         Path current = Files.createDirectories(root.resolve("voter/group/current"));
         Files.writeString(current.resolve("raft-meta"), "earlier");
         Files.writeString(current.resolve("log_inprogress_0"), "earlier");

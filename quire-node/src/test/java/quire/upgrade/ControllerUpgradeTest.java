@@ -1,8 +1,8 @@
 package quire.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;

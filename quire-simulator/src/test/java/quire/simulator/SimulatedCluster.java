@@ -29,6 +29,7 @@ import quire.model.metadata.Move;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
+import quire.protocol.ControlMessage;
 
 /** A whole cluster on one thread. Time passes only inside the methods that run it, and every step is checked. */
 public final class SimulatedCluster {
@@ -145,6 +146,15 @@ public final class SimulatedCluster {
     /** As the operator must when most controllers' disks are known to be lost. Call it while they are down. */
     public void acceptLossInQuorum() {
         consensus.acceptLoss();
+    }
+
+    /** The same, but starts them too, and they hear no node before the new era. So the journals that they don't know stay forgotten. */
+    public void acceptLossBeforeAnyNodeIsHeard() {
+        var hellos = network().hold(envelope -> envelope.message() instanceof ControlMessage.Hello);
+        acceptLossInQuorum();
+        nodes.stream().filter(SimulatedNode::isController).forEach(SimulatedNode::start);
+        runUntil(this::isAuditing, Duration.ofSeconds(30));
+        hellos.close();
     }
 
     /** As the operator must when a node has shown that the metadata has gone back. */

@@ -116,6 +116,14 @@ public final class MetadataLossPreview {
                         "Journal %d HAS FORKED. It keeps the log of nodes %s, and any other is set aside and copied afresh."
                                 .formatted(journal, nodes)));
         lines.addAll(fates);
+        if (kept.forks().isEmpty()
+                && keptNames.keySet().stream()
+                        .flatMap(id -> survey.copiesOf(id).stream())
+                        .anyMatch(this::isGivenUp)) {
+            lines.add(
+                    "That is the worst case for forgotten journals. They come back, and known topics lose nothing in them,"
+                            + " if the controllers hear two nodes that hold each. So start every node first.");
+        }
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
         displacedTenants.forEach(name -> lines.add("Tenant " + name
                 + " IS FORGOTTEN, since an earlier one had its name. `quire tenant usage` keeps its bill as NAME~ID."));

@@ -154,6 +154,7 @@ class LossPreviewTest {
                         "bob.added-0 IS FORGOTTEN: nodes [1, 2] set aside their offsets 0 to 2.",
                         "orders-0 was written in a forgotten journal: keeps offsets 0 to 9; nodes [1, 2] set aside their"
                                 + " offsets 10 to 19.",
+                        "worst case for forgotten journals",
                         "Tenant bob IS FORGOTTEN",
                         "topic deleted comes back",
                         "tenant carol comes back")

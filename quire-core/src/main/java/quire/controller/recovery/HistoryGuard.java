@@ -167,6 +167,16 @@ public final class HistoryGuard {
         for (NodeInfo node : pending.nodes()) {
             pending.put(awaited(node.member(), node.address(), node.rack(), node.duty()));
         }
+        // Without a journal no topic is known. After a fork, a piece that came back would displace what was written
+        // since.
+        if (!pending.journals().isEmpty() && forked.isEmpty()) {
+            for (JournalRow row : ForgottenJournals.heldBy(heard.values(), pending.topology(), era())) {
+                heard.values().stream()
+                        .filter(holder -> row.inSync().contains(holder.member()))
+                        .forEach(holder -> listIfUnknown(holder.member(), holder.hello(), pending));
+                pending.put(row.unverified(era));
+            }
+        }
         keepHeardLogs(pending);
     }
 
@@ -224,12 +234,16 @@ public final class HistoryGuard {
             JournalRow row =
                     pending.hasJournal(log.journal()) ? pending.topology().journal(log.journal()) : null;
             if (row != null && row.isUnverified() && !row.replicas().contains(node)) {
-                if (pending.topology().node(node) == null) {
-                    pending.put(awaited(holder, hello.address(), hello.rack(), dutyOfUnlisted(holder, hello)));
-                }
+                listIfUnknown(holder, hello, pending);
                 pending.put(row.withReplicas(
                         Stream.concat(row.replicas().stream(), Stream.of(node)).toList(), JournalRow.NOBODY));
             }
+        }
+    }
+
+    private void listIfUnknown(Member holder, ControlMessage.Hello hello, PendingCommit pending) {
+        if (pending.topology().node(holder.node()) == null) {
+            pending.put(awaited(holder, hello.address(), hello.rack(), dutyOfUnlisted(holder, hello)));
         }
     }
 

@@ -28,11 +28,16 @@ public final class ClusterVersionFile {
 
     private static int read(Path file) throws ChecksummedFile.OtherVersionException {
         try {
-            return ChecksummedFile.read(file).map(bytes -> new ByteReader(bytes).int32()).orElse(0);
+            return ChecksummedFile.read(file)
+                    .map(bytes -> new ByteReader(bytes).int32())
+                    .orElse(0);
         } catch (ChecksummedFile.OtherVersionException e) {
             throw e;
         } catch (IOException e) {
-            LOG.warn("Could not read the cluster version in {}, and will learn it from the controllers: {}", file, e.toString());
+            LOG.warn(
+                    "Could not read the cluster version in {}, and will learn it from the controllers: {}",
+                    file,
+                    e.toString());
             return 0;
         }
     }

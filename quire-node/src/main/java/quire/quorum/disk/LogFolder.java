@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * every voter at once, with all that it had acknowledged, or put back an older term and vote.
  */
 public final class LogFolder {
-    private record Listing(String termAndVote, List<SegmentFile> segments, @Nullable FileTime changed) {}
+    private record Listing(
+            String termAndVote,
+            List<SegmentFile> segments,
+            @Nullable FileTime changed) {}
 
     private final Path path;
     private @Nullable Listing flushed;
@@ -36,7 +39,8 @@ public final class LogFolder {
      * @param isSnapshotArriving if so, the group's folder names it, and without it the next entries follow nothing
      */
     public void flushIfChanged(boolean isSnapshotArriving) throws IOException {
-        var now = new Listing(TermFile.text(path), SegmentFile.list(path), mayReuseNames ? Files.getLastModifiedTime(path) : null);
+        var now = new Listing(
+                TermFile.text(path), SegmentFile.list(path), mayReuseNames ? Files.getLastModifiedTime(path) : null);
         if (now.equals(flushed)) {
             return;
         }

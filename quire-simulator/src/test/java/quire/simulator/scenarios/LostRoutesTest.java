@@ -111,22 +111,41 @@ class LostRoutesTest extends LossStory {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void piecesInAJournalThatOnlyLostMetadataKnewAreLostWithIt(boolean hasLeftIt) {
+    void piecesInAJournalThatOnlyLostMetadataKnewAreLostIfItsNodesAreAway(boolean hasLeftIt) {
+        int added = writeInANewJournalAndRollBack(hasLeftIt);
+
+        cluster.acceptLossBeforeAnyNodeIsHeard();
+        settle();
+        write("last");
+
+        assertThat(orders.consumeAll()).containsExactly("0", "last");
+        assertThat(orders.earlierPieces()).noneMatch(piece -> piece.journal() == added);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJournalThatOnlyLostMetadataKnewComesBackIfItsNodesAreHeard(boolean hasLeftIt) {
+        writeInANewJournalAndRollBack(hasLeftIt);
+
+        cluster.acceptLossInQuorum();
+        settle();
+        write("last");
+
+        assertThat(orders.consumeAll()).containsExactly("0", "there", "last");
+    }
+
+    private int writeInANewJournalAndRollBack(boolean leavesIt) {
         write("0");
         Runnable rollBack = cluster.backUpControllers();
         int added = cluster.createTopic("other.added", 1, Map.of()).getFirst().journal();
         cluster.healAndSettle();
         orders.moveTo(added);
-        write("lost");
-        if (hasLeftIt) {
+        write("there");
+        if (leavesIt) {
             orders.moveTo(c);
         }
-
-        loseMetadata(rollBack);
-        write("last");
-
-        assertThat(orders.consumeAll()).containsExactly("0", "last");
-        assertThat(orders.earlierPieces()).noneMatch(piece -> piece.journal() == added);
+        rollBack.run();
+        return added;
     }
 
     /** A move changes no journal's epoch and makes no topic, which is all else that a store can show. */
