@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node gets a new address, and the settings have only those of the seeds, 1 to 3. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -59,6 +60,22 @@ class MovedVotersTest {
             voters.commit("moved");
             voters.awaitAgreement();
             assertThat(voters.quorum(5).voters()).containsOnlyKeys(4, 5, 6);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a whole disk is followed to a new address", withExceptions = AssertionError.class)
+    void theOthersElectALeaderThoughOneMovedVoterHasLostItsDisk() throws IOException {
+        try (Voters voters = new Voters(root, 3, 5)) {
+            foundAndSeatThreeToFive(voters);
+            voters.recordControllers(3, 4, 5);
+            voters.stop(voters.all());
+            voters.wipe(4);
+
+            voters.moveAll();
+            voters.start(voters.all());
+
+            voters.commit("moved");
         }
     }
 
