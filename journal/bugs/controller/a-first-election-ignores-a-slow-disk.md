@@ -15,7 +15,7 @@ Found by repeating `SlowDisksTest` with Ratis's log on, in search of tests that 
 | Make every such election long | A sound cluster would then wait seconds after a refused vote. |
 
 **The run of 9.7 s** showed a mistake in the other test, which is expected to miss 10 s. If the dead node leads none of the topic's partitions, writes need only the new controller's first commit.
-That test now has flushes of 1.5 s. The first commit takes eight of them in a row, so it fails every time.
+That test now has flushes of 2 s. The first commit takes seven of them in a row, so it fails every time.
 
 **One flush less.** Twelve more runs, three at a time on four cores, lost no election, but the slowest still took 18.9 s. Each new term flushed the log's folder twice, the second time only because
 Ratis had replaced `raft-meta.conf`, which every start deletes. `LogFolder` now compares the term's file and the segments' names. It compares the folder's time only once a truncation could have a name used again.

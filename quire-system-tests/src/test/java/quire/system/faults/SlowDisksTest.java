@@ -25,8 +25,8 @@ class SlowDisksTest {
     private static final int PARTITIONS = 12;
     private static final Duration FLUSH = Duration.ofMillis(1100);
 
-    /** If the dead node led none of the partitions, nine of the shorter flushes can just fit in ten seconds. */
-    private static final Duration SLOWER_FLUSH = Duration.ofMillis(1500);
+    /** If the dead node led none of the partitions, writes can resume in time with the shorter flushes. */
+    private static final Duration SLOWER_FLUSH = Duration.ofMillis(2000);
 
     @Test
     void writesResumeWithinTwentySecondsOfTheActiveControllersDeath(@TempDir Path home) throws Exception {
