@@ -16,10 +16,11 @@ What was written there is now kept too. No format changes.
 | Keep the earlier pieces after a cleaning | Nobody knows how old a copy of the metadata may be, so they could never go. |
 | Have each log record its journal's kind | It needs a new cluster version, and helps no existing log. The journals come back as hot ones, in which no topic is born. |
 | Bring back a journal that one node holds | Its log may be short, and nothing is served while it waits for the others. |
+| Let two logs do, whoever is down | Our first version. The election then waited for a known node that was gone, and nothing was served where the cluster used to go on. It now takes three logs if a known node is unheard. |
 | Bring journals back after a fork too | A returning piece would displace what was acknowledged since, which the preview says is kept. |
 
 **Left.** A journal stays forgotten if fewer than two of its nodes are heard when the loss is accepted, and so do all later ones. The preview can't tell whom the controllers will have heard, so it shows that worst case, and says so.
 
 **Tests.** `ForgottenJournalsTest`, `LostRoutesTest.aJournalThatOnlyLostMetadataKnewComesBack…`.
 
-**Cost.** The cluster keeps more hot journals than its layout asks for, and makes the quiet ones anew. A journal that only two nodes hold waits until every known node runs.
+**Cost.** The cluster keeps more hot journals than its layout asks for, and makes the quiet ones anew.

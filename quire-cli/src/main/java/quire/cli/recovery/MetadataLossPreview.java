@@ -122,7 +122,7 @@ public final class MetadataLossPreview {
                         .anyMatch(this::isGivenUp)) {
             lines.add(
                     "That is the worst case for forgotten journals. They come back, and known topics lose nothing in them,"
-                            + " if the controllers hear two nodes that hold each. So start every node first.");
+                            + " if the controllers hear all the nodes that they know, and two that hold each. So start every node first.");
         }
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
         displacedTenants.forEach(name -> lines.add("Tenant " + name

@@ -38,9 +38,15 @@ final class ForgottenJournals {
                 }
             }
         }
+        // With only two logs, an election waits for every known node, since that may hold the third.
+        boolean areAllHeard = nodes.stream()
+                .map(node -> node.member().node())
+                .toList()
+                .containsAll(known.nodes().keySet());
+        int logsNeeded = areAllHeard ? JournalRow.MIN_COPIES : JournalRow.COPIES;
         List<JournalRow> rows = new ArrayList<>();
         for (int id = known.journals().size();
-                holders.get(id) instanceof List<Member> members && members.size() >= JournalRow.MIN_COPIES;
+                holders.get(id) instanceof List<Member> members && members.size() >= logsNeeded;
                 id++) {
             Collections.rotate(members, id); // The first becomes the preferred leader.
             List<Integer> replicas = Stream.concat(members.stream().map(Member::node), known.nodes().keySet().stream())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.JournalKind;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedPartition;
@@ -13,18 +14,31 @@ import quire.simulator.TransactionalProducer;
 
 /** The controllers go back to before some journals were made, whose nodes are all running. */
 class ForgottenJournalsTest {
+    private static final Map<String, String> CLEANED =
+            Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100");
+
     private final SimulatedCluster cluster =
             SimulatedCluster.withNodes(3).pool(1, 1).start();
 
     @Test
     void aTableThatWasNotCleanedKeepsItsOldKeys() {
-        assertThat(readAfterTheLoss(Map.of("cleanup.policy", "compact"))).contains("tea=1");
+        assertThat(readAfterTheLoss(Map.of("cleanup.policy", "compact"), cluster::acceptLossInQuorum))
+                .contains("tea=1");
     }
 
     @Test
     void aTableThatWasCleanedInTheForgottenJournalKeepsItsOldKeys() {
-        assertThat(readAfterTheLoss(Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100")))
-                .contains("tea=1");
+        assertThat(readAfterTheLoss(CLEANED, cluster::acceptLossInQuorum)).contains("tea=1");
+    }
+
+    @Test
+    void aCleanedTableKeepsItsOldKeysThoughTheAddedNodeIsGone() {
+        List<String> left = readAfterTheLoss(CLEANED, () -> {
+            cluster.nodes().getLast().retire();
+            cluster.acceptLossInQuorum();
+        });
+
+        assertThat(left).contains("tea=1");
     }
 
     @Test
@@ -51,7 +65,16 @@ class ForgottenJournalsTest {
         assertThat(orders.consumeCommitted()).containsExactly("paid", "shipped");
     }
 
-    private List<String> readAfterTheLoss(Map<String, String> settings) {
+    @Test
+    @ExpectedToFail(
+            value = "The cleaned copy lies in a journal that stays forgotten",
+            withExceptions = AssertionError.class)
+    void aCleanedTableKeepsItsOldKeysThoughItsJournalsNodesAreHeardTooLate() {
+        assertThat(readAfterTheLoss(CLEANED, cluster::acceptLossBeforeAnyNodeIsHeard))
+                .contains("tea=1");
+    }
+
+    private List<String> readAfterTheLoss(Map<String, String> settings, Runnable acceptLoss) {
         SimulatedPartition table =
                 cluster.createTopic("acme.prices", 1, settings).getFirst();
         table.produce("tea=1").awaitAcknowledged();
@@ -67,7 +90,7 @@ class ForgottenJournalsTest {
         cluster.runFor(ofSeconds(10));
 
         rollBack.run();
-        cluster.acceptLossInQuorum();
+        acceptLoss.run();
         cluster.healAndSettle();
         table.produce("rice=3").awaitAcknowledged();
         return table.readRecords().stream().map(record -> record.text()).toList();
