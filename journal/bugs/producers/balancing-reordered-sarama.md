@@ -9,6 +9,8 @@
 
 **Fix.** `ClientProfile.isFragile` says who is, and Sarama's topics stay on their nodes.
 
+**Found later,** by an independent test of that fix: a Sarama with `ApiVersionsRequest=false` and its own client id was still moved, since it can't be told from a kafkajs with its timeout. Both are fragile, so such a client now is.
+
 **Cost.** One node carries all of such a topic of up to 8 partitions.
 
-**Test.** `ProduceTest.anIdempotentSaramaIsAFragileWriter`.
+**Tests.** `ProduceTest.anIdempotentSaramaIsAFragileWriter` and `aClientThatIsEitherKafkajsOrSarama…`.

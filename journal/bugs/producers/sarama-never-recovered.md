@@ -11,6 +11,6 @@ While Sarama backed off it numbered more, and the final error spoilt those too.
 **Fix.** Sarama has a `ClientProfile`, and is told at once. Where a producer may start at any sequence, it needn't have gone back first.
 It is known by its software's name, its default client id, or a raised epoch. Its default timeout alone isn't enough, since any client may have that.
 
-With the finder's script, six producers then failed 16 to 43 messages each over three restarts, and none at rest.
+With the finder's script, six producers then failed 16 to 43 messages each over three restarts, and none at rest. In another tester's run, on crowded cores, they failed 103 to 448, and again none at rest.
 
 **Test.** `ProduceTest.saramaIsToldAtOnce…`.

@@ -425,6 +425,14 @@ class ProduceTest {
     }
 
     @Test
+    void aClientThatIsEitherKafkajsOrSaramaIsAFragileWriter() {
+        client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(10_000), 7);
+        Requests.outcome(client);
+
+        assertThat(node.broker.lastRetry.style().isFragile()).isTrue();
+    }
+
+    @Test
     void saramaIsToldAtOnceThatABatchIsOutOfOrder() {
         greetAsSarama();
         node.broker.holdsToSequences = true;

@@ -12,6 +12,8 @@ public enum ClientProfile {
     LIBRDKAFKA,
     KAFKAJS,
     SARAMA,
+    /** Nothing tells which, so only what holds for both applies. */
+    KAFKAJS_OR_SARAMA,
     OTHER;
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
@@ -49,7 +51,10 @@ public enum ClientProfile {
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
         boolean mayBeSarama =
                 !request.hasGreeted() && timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs");
-        return isKafkajs && !mayBeSarama ? KAFKAJS : OTHER;
+        if (!isKafkajs) {
+            return OTHER;
+        }
+        return mayBeSarama ? KAFKAJS_OR_SARAMA : KAFKAJS;
     }
 
     /**
@@ -88,7 +93,7 @@ public enum ClientProfile {
 
     /** Whether a change of leader can make it lose or reorder messages, even with idempotence. Sarama's retries race its newer batches. */
     public boolean isFragile() {
-        return this == KAFKAJS || this == SARAMA;
+        return this == KAFKAJS || this == SARAMA || this == KAFKAJS_OR_SARAMA;
     }
 
     /**
