@@ -8,7 +8,7 @@
 | 10005400 | [A late table shrank with a rebuilt map](../bugs/bucket/a-late-table-shrank-with-a-rebuilt-map.md) | Fixed |
 | 10016513 | [A batch began in a gap](../bugs/reads/a-batch-that-began-in-a-gap-stopped-readers.md) | Fixed |
 | 10011302, and by its symptoms 10016300 | [An old retry waits for the bucket](../bugs/producers/an-old-retry-waits-for-the-bucket.md) | Open |
-| 10010197, 10011280 | A partition wasn't cleaned | CLEANED |
+| 10010197, 10011280 | [Retention trimmed an unfinished copy](../bugs/storage/retention-trimmed-an-unfinished-copy.md) | Fixed |
 | 10006117 | A late upload put a spoilt object back, and the check still took it for spoilt | The check now compares the bytes |
 | 10019685 | A message was due before it was acknowledged, as with 10002368 | The check now allows for that |
 | 10009680, 10013462 | A partition went home late, and the backups after it outlasted the time that the check excuses | Left as it is |
