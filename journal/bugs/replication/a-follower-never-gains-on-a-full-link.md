@@ -21,9 +21,13 @@ These were tried on three real nodes, with eight librdkafka producers of 600 KB 
 | A hold lasts 5 s at most; one poor turn ends pacing for 30 s | Back after 47 s. Its last turn looked poor, so it was still out 60 s after the next fault |
 | **The first poor turn is forgiven** | Back 48 s after a restart, and 25 s after a pause |
 
+In six more runs, with 3 to 20 producers and links of 40 and 200 Mbit/s, it was back after 9 to 42 s.
+
 Making commits wait for the follower at once wasn't built. They would stop for as long as its backlog takes, and after 2.3 s the leader refuses writes in doubt.
 
-**Cost.** Producers got 2.0 to 2.2 MB/s meanwhile, against 2.35 with three replicas in sync and 3.9 with two. Their slowest write took 5 to 9 s instead of 3.
-A follower with a narrow link of its own slows its journals for 3 s a minute, unless it is demoted.
+**Cost.** Producers got 2.0 to 2.2 MB/s meanwhile, against 2.35 with three replicas in sync and 3.9 with two. Their slowest write took 5 to 9 s instead of 3. The quiet tenant's took under 1 s in most runs, but 4.2 and 7.2 s in two, for a cause that wasn't traced.
+A follower with a narrow link of its own slows journals that are saturated anyway: for 3 s a minute, or until it joins if it gets over a quarter of their rate.
+
+At first it also slowed producers that the leader kept up with. Pacing now begins only if writes wait for their turn, or the link to the other follower is full too.
 
 **Test.** `RejoinOnAFullLinkTest`.

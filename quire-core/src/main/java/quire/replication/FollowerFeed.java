@@ -130,6 +130,10 @@ final class FollowerFeed {
         budget.tick(isWanted && isStreaming());
     }
 
+    void noteSaturated() {
+        budget.noteSaturated();
+    }
+
     void onAppended(int bytes) {
         budget.onAppended(bytes);
     }

@@ -80,6 +80,9 @@ final class InSyncSetManager {
         for (FollowerFeed feed : feeds.values()) {
             boolean isAwaited = set.awaited().contains(feed.progress.member);
             gate.observe(feed, isAwaited);
+            if (isOwnLinkFull) {
+                feed.noteSaturated();
+            }
             feed.tickBudget(!isAwaited && isWelcome(feed.progress, topology));
         }
         review(topology);

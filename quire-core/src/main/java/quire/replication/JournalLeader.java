@@ -66,6 +66,11 @@ public final class JournalLeader {
         return entry;
     }
 
+    /** To be called at each tick at which batches wait for their turn. */
+    public void noteWritesWaiting() {
+        feeds.values().forEach(FollowerFeed::noteSaturated);
+    }
+
     /** Whether a batch of that size should wait, so that a follower can catch up: see {@link RejoinPace}. */
     public boolean holdsBackForFollower(int bytes) {
         for (FollowerFeed feed : feeds.values()) {

@@ -32,6 +32,12 @@ final class RejoinBudget {
         }
     }
 
+    void noteSaturated() {
+        if (isRejoining) {
+            pace.noteSaturated();
+        }
+    }
+
     void onAppended(int bytes) {
         if (isRejoining) {
             pace.onAppended(bytes);

@@ -19,6 +19,7 @@ public final class RejoinPace {
     private int turnTicks;
     private int turnsUntilNextTry;
     private boolean isPacing;
+    private boolean isSaturated;
 
     /** None after the first turn in vain, since the follower may only have joined most of the journals meanwhile. */
     private int turnsToSkip;
@@ -26,6 +27,7 @@ public final class RejoinPace {
     // In this turn.
     private long appendedBytes;
     private long flushedBytes;
+    private int saturatedTicks;
 
     /** What the journals appended in the turn before the pacing. */
     private long unpacedBytes;
@@ -38,7 +40,14 @@ public final class RejoinPace {
         flushedBytes += bytes;
     }
 
+    /** In this tick, a journal can't keep up with its producers even without the follower. Otherwise they aren't slowed. */
+    void noteSaturated() {
+        isSaturated = true;
+    }
+
     public void tick(boolean isLinkFull) {
+        saturatedTicks += isSaturated ? 1 : 0;
+        isSaturated = false;
         if (!isLinkFull) {
             isPacing = false;
             beginTurn();
@@ -52,7 +61,7 @@ public final class RejoinPace {
         if (turnsUntilNextTry > 0) {
             turnsUntilNextTry--;
         } else if (!isPacing) {
-            isPacing = appendedBytes > 0 && flushedBytes > 0;
+            isPacing = appendedBytes > 0 && flushedBytes > 0 && saturatedTicks >= TURN_TICKS / 3;
             unpacedBytes = appendedBytes;
         } else if (HOPELESS_RATIO * flushedBytes < unpacedBytes) {
             isPacing = false;
@@ -65,6 +74,7 @@ public final class RejoinPace {
 
     private void beginTurn() {
         turnTicks = 0;
+        saturatedTicks = 0;
         appendedBytes = 0;
         flushedBytes = 0;
     }

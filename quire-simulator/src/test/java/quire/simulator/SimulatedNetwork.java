@@ -74,7 +74,7 @@ public final class SimulatedNetwork {
     private final boolean[] deadLanes;
     private final boolean[] losesLarge;
     private final long[] blockedUntil;
-    private final long[] bytesPerSecond;
+    private final long[][] bytesPerSecond;
     private final RandomStream[] streams;
     private final List<Hold> holds = new ArrayList<>();
     private ObjIntConsumer<Envelope> meter = (_, _) -> {};
@@ -93,7 +93,7 @@ public final class SimulatedNetwork {
         this.deadLanes = new boolean[room * room * LANES];
         this.losesLarge = new boolean[room];
         this.blockedUntil = new long[room * room * LANES];
-        this.bytesPerSecond = new long[room];
+        this.bytesPerSecond = new long[room][room];
         this.streams = new RandomStream[room * room * LANES];
     }
 
@@ -141,11 +141,15 @@ public final class SimulatedNetwork {
 
     /** Each connection from the node carries no more; 0 lifts the limit. Acknowledgements go round a backlog. */
     public void limitLinksOf(SimulatedNode node, long newBytesPerSecond) {
-        bytesPerSecond[node.id()] = newBytesPerSecond;
+        Arrays.fill(bytesPerSecond[node.id()], newBytesPerSecond);
+    }
+
+    public void limitLink(SimulatedNode from, SimulatedNode to, long newBytesPerSecond) {
+        bytesPerSecond[from.id()][to.id()] = newBytesPerSecond;
     }
 
     boolean isFull(int from, int to) {
-        return bytesPerSecond[from] > 0
+        return bytesPerSecond[from][to] > 0
                 && connects(from, to)
                 && Arrays.stream(Message.Lane.values())
                         .anyMatch(lane -> lastArrival[link(from, to, lane)] > world.now() + STANDING_MICROS);
@@ -252,8 +256,8 @@ public final class SimulatedNetwork {
         }
         long delay = from == to ? 1 : random.nextLong(latency / 2, latency);
         lastArrival[link] = Math.max(lastArrival[link], world.now() + delay);
-        if (from != to && bytesPerSecond[from] > 0) {
-            lastArrival[link] += bytes.length * World.SECOND / bytesPerSecond[from];
+        if (from != to && bytesPerSecond[from][to] > 0) {
+            lastArrival[link] += bytes.length * World.SECOND / bytesPerSecond[from][to];
         }
         world.after(lastArrival[link] - world.now(), arrival);
     }

@@ -242,6 +242,9 @@ public final class LeaderLog implements ControlLog {
     }
 
     public void tick(boolean areWritesWaiting) {
+        if (areWritesWaiting) {
+            leader.noteWritesWaiting();
+        }
         leader.tick();
         headroom = leader.headroom();
         handoverTicksLeft = Math.max(0, handoverTicksLeft - 1);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quire.model.metadata.JournalKind;
@@ -42,6 +43,24 @@ class RejoinOnAFullLinkTest {
 
         assertThat(partitions).allMatch(one -> one.inSync().contains(follower) && one.leader() == leader);
         assertThat(producers).allMatch(one -> one.refusals().isEmpty());
+    }
+
+    @Test
+    void aFollowerWhoseOwnLinkIsNarrowDoesNotSlowProducersThatTheLeaderKeepsUpWith() {
+        fillLinksThrough(1);
+        SimulatedNode follower = partitions.getFirst().followers().getFirst();
+        follower.kill();
+        cluster.network().limitLinksOf(leader, 0);
+        cluster.network().limitLink(leader, follower, 200_000);
+        writeFor(ofMillis(300));
+        follower.start();
+        PlainProducer steady = producers.getFirst();
+
+        for (int sent = 0; sent < 200; sent++) {
+            steady.offer("x".repeat(30_000));
+            cluster.runFor(ofMillis(100));
+            assertThat(steady.unacknowledged()).isZero();
+        }
     }
 
     private void fillLinksThrough(int journals) {
