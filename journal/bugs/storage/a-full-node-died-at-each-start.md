@@ -1,5 +1,5 @@
 # A node that was full of partitions died at each start
-<!-- index: Storage | partly mended: checkpoints leave the heap alone, but catching up still needs more -->
+<!-- index: Storage | checkpoints were built in the heap, and replaced states were never freed -->
 
 **Found by** an independent test of load and size.
 
@@ -12,9 +12,12 @@
 | It had died while renewing its checkpoint, so it encoded all its states at once | Beyond 1 MiB they wait outside the heap |
 | It was simply full | A partition takes 32 bytes less. One with evictions or a size limit takes 8 more |
 | States under 4 MiB all shared one frame, which is built in the heap | Those outside the heap get a frame each |
-| It held 1.25 million partitions, so about 15 of its 45 states twice. Presumably it was catching up | **None** |
+| It held many of its 45 states twice. The store kept its recovery, and so every state that it had loaded, for as long as it ran | The recovery is dropped once the store is open |
+| The checkpoint writer kept a replaced state until the next checkpoint | It refers to it weakly |
+| Journals that were short of copies all caught up at once, each with the leader's state beside its own: 40 MB | With half as many partitions again as a heap admits, they go one at a time, and those that wait don't ask for trims |
 
-**What is left.** That node still dies with 256 MiB. With 384 MiB all three were ready, took writes and deleted a topic, in one run. The next thing to try is to bound the states that are copied at once by the heap, and to look for
-replaced ones that are kept too long.
+**A wrong guess.** We took the last cause for the only one. With just that mended, the node still died, and its dump showed the states under `DiskRecovery`. That leak cost every node that caught up after a restart.
 
-**Test.** `LargeCheckpointTest.statesThatAreLargeOnlyTogether…`. The rest needs nodes that 0.2.0 has filled, and has no test.
+**To repeat it,** fill three nodes with 0.2.0, and let one fall behind. Restart all, and kill a second as soon as the first is ready. Without that, our 947,000 partitions started even before these changes.
+
+**Tests.** `LargeCheckpointTest.statesThatAreLargeOnlyTogether…` and `.aStateThatWasLoadedAtTheStart…`, and `CatchUpBudgetTest.onlyAnOverfullHeap…`.

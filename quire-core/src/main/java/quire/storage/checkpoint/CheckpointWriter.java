@@ -1,5 +1,6 @@
 package quire.storage.checkpoint;
 
+import java.lang.ref.WeakReference;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -58,7 +59,12 @@ public final class CheckpointWriter {
             long work,
             long records) {}
 
-    private record Seen(JournalState state, long position) {}
+    /** It doesn't keep a state that has been replaced since, or a node that catches up would hold all its states twice. */
+    private record Seen(WeakReference<JournalState> state, long position) {
+        Seen(JournalState state, long position) {
+            this(new WeakReference<>(state), position);
+        }
+    }
 
     /**
      * A state that has been encoded ahead of the draft, which then needs only what has changed since.
@@ -204,7 +210,7 @@ public final class CheckpointWriter {
     }
 
     private boolean goesOnFromLast(ReplicaContents contents) {
-        return seen.get(contents.key()) instanceof Seen last && last.state == contents.state();
+        return seen.get(contents.key()) instanceof Seen last && last.state.refersTo(contents.state());
     }
 
     /** Includes those that were taken ahead. */
@@ -214,11 +220,11 @@ public final class CheckpointWriter {
                 ? new Seen(ahead.state, ahead.position)
                 : seen.get(contents.key());
         List<ByteBuffer> earlier = List.of();
-        if (takenAhead.remove(contents.key()) instanceof Taken taken && taken.until.state == state) {
+        if (takenAhead.remove(contents.key()) instanceof Taken taken && taken.until.state.refersTo(state)) {
             last = taken.until;
             earlier = taken.changes;
         }
-        return new Seen(state, state.position()).equals(last)
+        return last != null && last.state.refersTo(state) && last.position == state.position()
                 ? earlier
                 : concat(earlier, List.of(ByteBuffer.wrap(state.takeChanges())));
     }

@@ -58,7 +58,6 @@ final class StoreAssembler {
 
     private final StoreCounters counters = new StoreCounters();
     private final StoreConfig config;
-    private final DiskRecovery recovery;
     private final Disk device;
     private final ReservedSpaceDisk disk;
     private final TaskRunner tasks;
@@ -82,12 +81,12 @@ final class StoreAssembler {
             recovery.identity().requireNode(config.nodeId(), disk);
         } while (recovery.bringBackSetAside());
         recovery.forgetDoubtfulTables();
-        return new StoreAssembler(disk, config, threads, recovery).assemble(random, startNanos);
+        return new StoreAssembler(disk, config, threads, recovery).assemble(recovery, random, startNanos);
     }
 
+    /** The store's parts keep this object, so it must not keep the recovery, which holds every state that it loaded. */
     private StoreAssembler(Disk device, StoreConfig config, StoreThreads threads, DiskRecovery recovery) {
         this.config = config;
-        this.recovery = recovery;
         this.device = device;
         disk = new ReservedSpaceDisk(
                 device,
@@ -101,14 +100,14 @@ final class StoreAssembler {
         spares = new SpareSegments(disk, files, config, recovery.listing());
         retired = new RetiredFiles(disk, spares);
         recovery.orphans().moveTo(retired);
-        index = index();
+        index = index(recovery);
         marks = new DamageMarks(disk, files, recovery.listing());
         contents = new TablesOfContents(
                 disk, counters, files, recovery.listing(), marks, index.health(), key -> registry.replica(key) != null);
         records = new RecordReader(disk, files, cache, counters, false);
     }
 
-    private RunIndex index() {
+    private RunIndex index(DiskRecovery recovery) {
         return new RunIndex(
                 config,
                 disk,
@@ -120,13 +119,13 @@ final class StoreAssembler {
                 recovery.listing().keySet());
     }
 
-    private LogStore assemble(RandomGenerator random, long startNanos) throws IOException {
+    private LogStore assemble(DiskRecovery recovery, RandomGenerator random, long startNanos) throws IOException {
         long lastDiskId = recovery.checkpoint().diskId();
         long diskId = lastDiskId != 0 && recovery.losses().isEmpty() ? lastDiskId : random.nextLong(1, Long.MAX_VALUE);
         long finishedRun = CleanStop.recall(recovery);
         var flusher = new LogFlusher(
                 new SegmentWriter(disk, cache, spares, config), files, tasks, counters, cache.endAddress());
-        LogWriter log = log(flusher, random);
+        LogWriter log = log(recovery, flusher, random);
         var pair = new CheckpointFiles(disk, config, counters);
         SpaceGauge gauge = new SpaceGauge(config, files, retired, this::otherBytes, pair::stateBytes, disk);
         // The background thread has a generator of its own, since they need not be safe to share.
@@ -136,7 +135,7 @@ final class StoreAssembler {
         flusher.beforeEachFlush(eraser::beforeFlush);
         var givenUp = new QuarantineFiles(
                 disk, gauge, config.stepBytes(), recovery.listing().keySet());
-        Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser, givenUp);
+        Housekeeper housekeeper = housekeeper(recovery, log, gauge, reclaimer, eraser, givenUp);
         StoredReplicas replicas =
                 new StoredReplicas(log, cache, files, registry, tasks, random, this::reader, eraser::onBatchWritten);
         recovery.tails().forEach(replicas::adopt);
@@ -145,7 +144,7 @@ final class StoreAssembler {
         checkpointer.goOnFrom(recovery);
         var withholding = new DeferredRecovery(recovery.unreadable(), tasks);
         withholding.openNowOrLater(() -> {
-            secure(checkpointer);
+            secure(recovery, checkpointer);
             gauge.measure(recovery.freshAddress(), 0);
         });
         long recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
@@ -172,7 +171,7 @@ final class StoreAssembler {
                 number -> files.readsSomeBlock(device, number));
     }
 
-    private void secure(Checkpointer checkpointer) throws IOException {
+    private void secure(DiskRecovery recovery, Checkpointer checkpointer) throws IOException {
         for (String loss : recovery.losses()) {
             LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
         }
@@ -196,7 +195,7 @@ final class StoreAssembler {
         }
     }
 
-    private LogWriter log(LogFlusher flusher, RandomGenerator random) {
+    private LogWriter log(DiskRecovery recovery, LogFlusher flusher, RandomGenerator random) {
         long markedAddress = recovery.needsCheckpoint()
                 ? recovery.freshAddress()
                 : recovery.checkpoint().logAddress();
@@ -249,7 +248,7 @@ final class StoreAssembler {
     }
 
     private Housekeeper housekeeper(
-            LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser, QuarantineFiles givenUp)
+            DiskRecovery recovery, LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser, QuarantineFiles givenUp)
             throws IOException {
         var rebuild = new IndexRebuild(index, disk, files, registry::isLive, contents);
         var audit = new HoleAudit(index.health(), registry, config, this::reader, this::isInGap);

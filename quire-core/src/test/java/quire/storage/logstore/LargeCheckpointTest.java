@@ -1,5 +1,7 @@
 package quire.storage.logstore;
 
+import quire.partition.JournalState;
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -45,6 +47,18 @@ class LargeCheckpointTest {
 
         assertThat(frameLengths(firstFile())).hasSizeGreaterThan(3).allMatch(length -> length < stateBytes + 1000);
         workload.crashAndCheck();
+    }
+
+    @Test
+    void aStateThatWasLoadedAtTheStartIsFreedOnceAnotherIsInstalled() throws IOException {
+        workload.crashAndCheck();
+        var replica = workload.journals.getFirst().replica();
+        var loaded = new WeakReference<>(replica.state());
+
+        replica.install(JournalState.decode(replica.state().encode()));
+        System.gc();
+
+        assertThat(loaded.get()).isNull();
     }
 
     @Test
