@@ -38,10 +38,10 @@ class HeldFetchTest {
         node.close();
     }
 
-    private void oweTwentySeconds() {
+    private FetchResponseData oweTwentySeconds() {
         node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 4000L));
         Requests.write(client, orders.name(), 0, Requests.batch("x".repeat(100_000)));
-        client.call(Requests.fetch(orders, 0), FetchResponseData.class);
+        return client.call(Requests.fetch(orders, 0), FetchResponseData.class);
     }
 
     private ShareFetchRequestData shareFetch(int epoch, int maxWaitMillis) {
@@ -91,6 +91,13 @@ class HeldFetchTest {
         assertThat(Requests.partitions(reply)).hasSize(1);
         assertThat(Requests.values(reply)).isEmpty();
         assertThat(client.receive(HeartbeatResponseData.class).throttleTimeMs()).isZero();
+    }
+
+    @Test
+    void aConnectionThatCarriesHeartbeatsIsNotToldToKeepSilentForADebtOfReads() {
+        client.call(HEARTBEAT, HeartbeatResponseData.class);
+
+        assertThat(oweTwentySeconds().throttleTimeMs()).isZero();
     }
 
     @Test

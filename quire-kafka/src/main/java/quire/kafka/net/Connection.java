@@ -245,6 +245,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return progress == Progress.NEEDS_BYTES && channel.config().isAutoRead();
     }
 
+    /** Any thread may ask. */
+    boolean servesAMember() {
+        return intake.servesAMember();
+    }
+
     long startedCount() {
         return outbox.expectedCount();
     }

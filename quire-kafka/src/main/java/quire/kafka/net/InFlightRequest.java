@@ -269,9 +269,9 @@ public final class InFlightRequest {
     private void noteRefusals(ApiMessage response, short version, int bytes) {
         int throttleMillis = debtMillis();
         if (throttleMillis > 0) {
-            // A worker would send nothing for that long, not even its acknowledgements.
-            boolean isWorker = header.apiKey() == ApiKeys.SHARE_FETCH;
-            ThrottleNotice.add(response, version, isWorker ? lane.route.waitMillis(allowance()) : throttleMillis);
+            // A client may send nothing for that long, not even acknowledgements or heartbeats.
+            boolean mustGoOn = header.apiKey() == ApiKeys.SHARE_FETCH || connection.servesAMember();
+            ThrottleNotice.add(response, version, mustGoOn ? lane.route.waitMillis(allowance()) : throttleMillis);
             loop().counters.throttled.increment();
         }
         if (allowance().isTenants()) {

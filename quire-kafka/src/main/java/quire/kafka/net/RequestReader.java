@@ -30,7 +30,7 @@ final class RequestReader {
     private final RequestBuffer inbox;
     private final List<ApiChannel> lanes = new ArrayList<>(2);
     private final Runnable retry;
-    private boolean servesAMember;
+    private volatile boolean servesAMember;
 
     /** Both are for the frame at the front of the inbox. */
     private RequestMemory.@Nullable Reservation memory;
@@ -66,7 +66,9 @@ final class RequestReader {
                 return lanes.get(i);
             }
         }
-        servesAMember |= FROM_MEMBERS.contains(route.key());
+        if (FROM_MEMBERS.contains(route.key())) {
+            servesAMember = true;
+        }
         lanes.add(new ApiChannel(connection, route));
         return lanes.getLast();
     }
