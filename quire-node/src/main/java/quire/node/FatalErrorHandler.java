@@ -43,6 +43,10 @@ final class FatalErrorHandler {
         } catch (NewerFormatException e) {
             blow(String.valueOf(e.getMessage()));
         } catch (RuntimeException | Error e) {
+            if (stopped) {
+                LOG.debug("A task was cut short by the node's stop", e);
+                return;
+            }
             LOG.error("Unexpected failure on thread {}", Thread.currentThread().getName(), e);
             blow("stopping after an internal error (" + e + "); it is safe to start the node again");
         }
