@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -432,6 +433,21 @@ class QuotaTest {
 
         assertThat(Requests.write(acme, "acme.orders", 0, Requests.batch("hi"))).isEqualTo(Errors.NONE);
         assertThat(write(acme, "acme.orders").throttleTimeMs()).isBetween(8_000, 10_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Reads whose batches don't fit into the reply are free", withExceptions = AssertionError.class)
+    void smallFetchesReadNoMoreBatchesThanTheyPayFor() {
+        Topic wide = node.broker.createTopic("acme.wide", 16);
+        IntStream.range(0, 16).forEach(index -> Requests.write(acme, wide.name(), index, Requests.batch(KILOBYTES_100)));
+        node.broker.readsFromDisk = true;
+        var request = Requests.fetch(wide, new long[16]).setMaxBytes(1);
+
+        int paid = IntStream.range(0, 20)
+                .map(_ -> Requests.values(acme.call(request, FetchResponseData.class)).size())
+                .sum();
+
+        assertThat(node.broker.diskReads.get()).isEqualTo(paid);
     }
 
     @Test

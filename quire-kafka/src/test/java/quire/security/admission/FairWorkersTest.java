@@ -1,5 +1,6 @@
 package quire.security.admission;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.security.admission.Origin.Reputation.HAS_ONLY_FAILED;
 import static quire.security.admission.Origin.Reputation.UNKNOWN;
@@ -60,6 +61,22 @@ class FairWorkersTest {
         workers.close();
 
         assertThat(done).startsWith("newcomer");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing tells it from the crowd before its login", withExceptions = AssertionError.class)
+    void aNewAddressDoesNotWaitForACrowdOfNewAddressesAroundIt() {
+        var go = new CompletableFuture<Boolean>();
+        all.add(workers.submit(new Origin(UNKNOWN, 0), true, go::join));
+        for (int i = 0; i < 1000; i++) {
+            submit(i == 500 ? "newcomer" : "crowd", new Origin(UNKNOWN, 1000 + i), false);
+        }
+
+        go.complete(true);
+        all.forEach(CompletableFuture::join);
+        workers.close();
+
+        assertThat(done.indexOf("newcomer")).isLessThan(100);
     }
 
     @Test
