@@ -21,6 +21,22 @@ Two heap dumps, 22 minutes and 1,300 tenants apart, were compared by the field t
 A second run of 39 minutes, with both leaks mended, kept those references and accounts flat. Its heaps still rose, to between 50 and 54 MiB. Ratis was caching 13,900 entries, where it had just dropped them at that point of the first run.
 So neither run was long enough to show every cache full.
 
+**A third run lasted an hour,** with 3,500 rounds, a fifth of them in one lasting tenant. The heap rose by 0.7 MiB a minute to 61 MiB, fell to 53 when Ratis dropped its entries in the 50th minute, and ended at 58.
+Open files stayed between 203 and 229, and threads between 72 and 75. The store went from 21 MiB in the third minute to 30, of which 4 were another reserve file. Dumps at 30, 45 and 60 minutes showed no new leak:
+
+| held by | KiB | ends at |
+|---|---|---|
+| The index's cache | 1,918, 3,205, 4,671 | A 64th of the heap, which would take about 100 minutes |
+| The controller's recent commits | 2,756, 4,069, 4,428 | Reached |
+| Memtables | 2,685, 3,781, 4,005 | What the log's cache holds; nearly reached |
+| Producers' rows | 331, 487, 726 | A day's |
+| Hashes of deleted topics' names, twice | 212, 302, 424 | 10,000 |
+| Logins that the audit log has told of | 150, 229, 301 | 50,000 |
+| The settings of the lasting tenant's deleted groups | 302, 452, 606 | Its quota of groups or partitions |
+| Deleted tenants' rows | About 500 in each quarter of an hour | **Never** |
+
+So an hour is still too short to see the heap level off, and the checkpoints, which hold producers and bills, still grew.
+
 **Why those rows stay.** A deleted tenant's totals are its bill, which the manual says stays, and its catalog row keeps a later tenant of that name from its groups. They take about 750 bytes on each of three nodes, and less in a larger
 cluster, so 30,000 deleted tenants take 22 MB. Dropping them would delete what nobody asked to. The archive of hours can't stand in: it expires, and totals must add up from what the nodes alone report. Nothing was built.
 

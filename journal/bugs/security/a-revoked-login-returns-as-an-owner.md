@@ -14,4 +14,15 @@ Found by an independent test of tenants.
 
 **Tests.** `TenantEditorTest.aRevokedRestrictedLogin…` and `.aLoginWhoseRoleIsNotRemembered…`.
 
-**Cost.** A new field, empty for most tenants. A login that was removed before the upgrade was finalised left no trace, and counts as new afterwards.
+**Cost.** A new field, empty for most tenants.
+
+## Logins from before the finalisation
+
+Such a login left no trace, so after the finalisation it counted as new, and returned as an owner. `rotate` of that name, and the documented `rotate` of a fresh label, are the same request on the same state. No rule can refuse only the first.
+
+A tenant's row now says whether it has remembered since the tenant was created. If not, and an ACL is for `User:*`, an unknown label stays refused until the operator adds `--new`.
+Marking the old rows at the finalisation was rejected: it is a commit of 30,000 rows, and misses those of an older backup.
+
+**Test.** `TenantEditorTest.aLoginThatWasRevokedBeforeTheFinalisation…`.
+
+**Cost.** Scripts that rotate such tenants to new labels need `--new`. A login that had no rights at all, since no ACL covered it, still counts as new, as 0.2.0's manual says.
