@@ -92,7 +92,9 @@ class QuotaTest {
             patient.ping();
             impatient.ping();
             write(madeTheDebt ? impatient : patient, "acme.orders");
+            long received = open.stats().bytesIn();
             Requests.send(impatient, "acme.orders", 0, Requests.batch("given up"));
+            TestServer.await("it has come", () -> open.stats().bytesIn() > received);
             impatient.hangUpBehind(Requests.produce("acme.orders", 0, Requests.batch("x".repeat(8_000_000))));
 
             limit(open, "acme", Map.of());

@@ -124,10 +124,11 @@ final class RawClient implements AutoCloseable {
 
     /** Hangs up behind as much of a large request as the sockets take. */
     void hangUpBehind(ApiMessage request) throws IOException {
-        CompletableFuture.runAsync(() -> send(request, Requests.PRODUCE_BY_NAME), task -> new Thread(task).start())
-                .completeOnTimeout(null, 1, TimeUnit.SECONDS)
-                .join();
+        var writing = CompletableFuture.runAsync(() -> send(request, Requests.PRODUCE_BY_NAME), task -> new Thread(task).start());
+        writing.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
         socket.close();
+        // The kernel closes it only once the writer has woken.
+        writing.exceptionally(_ -> null).join();
     }
 
     long bytesWritten() {
