@@ -1,5 +1,5 @@
 # A node that was full of partitions died at each start
-<!-- index: Storage | checkpoints were built in the heap, and replaced states were never freed -->
+<!-- index: Storage | partly mended: replaced states are freed, but catching up can still need more -->
 
 **Found by** an independent test of load and size.
 
@@ -14,10 +14,10 @@
 | States under 4 MiB all shared one frame, which is built in the heap | Those outside the heap get a frame each |
 | It held many of its 45 states twice. The store kept its recovery, and so every state that it had loaded, for as long as it ran | The recovery is dropped once the store is open |
 | The checkpoint writer kept a replaced state until the next checkpoint | It refers to it weakly |
-| Journals that were short of copies all caught up at once, each with the leader's state beside its own: 40 MB | With half as many partitions again as a heap admits, they go one at a time, and those that wait don't ask for trims |
+| Journals that are short of copies all catch up at once, each with the leader's state beside its own: 40 MB | **None.** [A patch](a-full-node-died-at-each-start.patch) has them go one at a time |
 
-**A wrong guess.** We took the last cause for the only one. With just that mended, the node still died, and its dump showed the states under `DiskRecovery`. That leak cost every node that caught up after a restart.
+**What is left.** A second fill, of 947,000 partitions, started with 256 MiB even before the last two changes. But a node still dies if it has fallen behind, all restart, and another is killed as soon as the first is ready.
+We took the last row for the only cause. With just that patch the node died, and its dump showed the leak under `DiskRecovery`, which cost every node that caught up after a restart.
+With both it died again, with no state held twice, but with 28 MB more than usual that our count gave to no field of Quire's. That is the next thing to trace. The patch stayed out, since it saves no node by itself.
 
-**To repeat it,** fill three nodes with 0.2.0, and let one fall behind. Restart all, and kill a second as soon as the first is ready. Without that, our 947,000 partitions started even before these changes.
-
-**Tests.** `LargeCheckpointTest.statesThatAreLargeOnlyTogether…` and `.aStateThatWasLoadedAtTheStart…`, and `CatchUpBudgetTest.onlyAnOverfullHeap…`.
+**Tests.** `LargeCheckpointTest.statesThatAreLargeOnlyTogether…` and `.aStateThatWasLoadedAtTheStart…`. The rest needs nodes that 0.2.0 has filled, and has no test.

@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.usage.Charge;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
@@ -438,15 +438,19 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Reads whose batches don't fit into the reply are free", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Reads whose batches don't fit into the reply are free",
+            withExceptions = AssertionError.class)
     void smallFetchesReadNoMoreBatchesThanTheyPayFor() {
         Topic wide = node.broker.createTopic("acme.wide", 16);
-        IntStream.range(0, 16).forEach(index -> Requests.write(acme, wide.name(), index, Requests.batch(KILOBYTES_100)));
+        IntStream.range(0, 16)
+                .forEach(index -> Requests.write(acme, wide.name(), index, Requests.batch(KILOBYTES_100)));
         node.broker.readsFromDisk = true;
         var request = Requests.fetch(wide, new long[16]).setMaxBytes(1);
 
         int paid = IntStream.range(0, 20)
-                .map(_ -> Requests.values(acme.call(request, FetchResponseData.class)).size())
+                .map(_ -> Requests.values(acme.call(request, FetchResponseData.class))
+                        .size())
                 .sum();
 
         assertThat(node.broker.diskReads.get()).isEqualTo(paid);

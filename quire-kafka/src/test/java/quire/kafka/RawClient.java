@@ -124,7 +124,8 @@ final class RawClient implements AutoCloseable {
 
     /** Hangs up behind as much of a large request as the sockets take. */
     void hangUpBehind(ApiMessage request) throws IOException {
-        var writing = CompletableFuture.runAsync(() -> send(request, Requests.PRODUCE_BY_NAME), task -> new Thread(task).start());
+        var writing = CompletableFuture.runAsync(
+                () -> send(request, Requests.PRODUCE_BY_NAME), task -> new Thread(task).start());
         writing.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
         socket.close();
         // The kernel closes it only once the writer has woken.

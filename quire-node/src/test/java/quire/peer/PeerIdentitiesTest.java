@@ -6,10 +6,10 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.Message;
 import quire.model.metadata.Address;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topology;
-import quire.model.Message;
 
 class PeerIdentitiesTest {
     @Test

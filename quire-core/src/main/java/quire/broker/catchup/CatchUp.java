@@ -117,9 +117,6 @@ public final class CatchUp {
 
     /** Asks for whatever comes next, the state or more batches, if the node's budget allows. */
     public void proceed() {
-        if (target == null && !budget.tryHoldSecondState(journal.id())) {
-            return;
-        }
         boolean throttled = firstRound && !journal.replicaSet().isShortOfCopies();
         if (throttled && !(budget.tryStart(journal.id()) && budget.hasBytes())) {
             return;

@@ -1,6 +1,5 @@
 package quire.broker.catchup;
 
-import java.util.function.IntToDoubleFunction;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,11 +22,6 @@ public final class CatchUpBudget {
 
     private static final int RECENT_TICKS = 10 * Ticks.PER_SECOND;
 
-    /** Beyond this, a heap can't hold all its states twice. Only 0.2.0 let one get so full. */
-    private static final double OVERFULL_HEAP = 1.5;
-
-    private final IntToDoubleFunction heapFullness;
-    private final Set<Integer> holdingTwoStates = new HashSet<>();
     private volatile long bytesPerTick;
     private final int replyBytes;
     private final Map<Integer, Integer> repliesByJournal = new HashMap<>();
@@ -37,9 +31,7 @@ public final class CatchUpBudget {
     private boolean givingWay;
     private double recentBytesPerTick;
 
-    /** @param heapFullness of a journal's replicas, as a multiple of the written partitions that they would admit */
-    public CatchUpBudget(long bytesPerSecond, int replyBytes, IntToDoubleFunction heapFullness) {
-        this.heapFullness = heapFullness;
+    public CatchUpBudget(long bytesPerSecond, int replyBytes) {
         this.replyBytes = replyBytes;
         this.bytesPerTick = bytesPerSecond / Ticks.PER_SECOND;
         this.bytes = bytesPerTick;
@@ -48,18 +40,6 @@ public final class CatchUpBudget {
     /** Any thread may call it. */
     public void setRate(long bytesPerSecond) {
         bytesPerTick = bytesPerSecond / Ticks.PER_SECOND;
-    }
-
-    /** A replica that catches up holds the leader's state beside its own. */
-    boolean tryHoldSecondState(int journal) {
-        if (holdingTwoStates.isEmpty() || !isHeapOverfull(journal)) {
-            holdingTwoStates.add(journal);
-        }
-        return holdingTwoStates.contains(journal);
-    }
-
-    public boolean isHeapOverfull(int journal) {
-        return heapFullness.applyAsDouble(journal) > OVERFULL_HEAP;
     }
 
     boolean tryStart(int journal) {
@@ -84,7 +64,6 @@ public final class CatchUpBudget {
     public void finish(int journal) {
         repliesByJournal.remove(journal);
         copying.remove(journal);
-        holdingTwoStates.remove(journal);
     }
 
     boolean hasBytes() {

@@ -132,7 +132,7 @@ public final class FollowerRole {
     }
 
     private void pollForTrims() {
-        if (trimPoll.tick(missesTrims() && (isLeftOutFull() || !budget.isHeapOverfull(journal.id())))) {
+        if (trimPoll.tick(missesTrims())) {
             surroundings.send(
                     journal.row().leader(),
                     new CopyMessage.WantState(journal.id(), journal.row().lossEpoch()));

@@ -248,7 +248,12 @@ final class StoreAssembler {
     }
 
     private Housekeeper housekeeper(
-            DiskRecovery recovery, LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser, QuarantineFiles givenUp)
+            DiskRecovery recovery,
+            LogWriter log,
+            SpaceGauge gauge,
+            Reclaimer reclaimer,
+            TopicEraser eraser,
+            QuarantineFiles givenUp)
             throws IOException {
         var rebuild = new IndexRebuild(index, disk, files, registry::isLive, contents);
         var audit = new HoleAudit(index.health(), registry, config, this::reader, this::isInGap);

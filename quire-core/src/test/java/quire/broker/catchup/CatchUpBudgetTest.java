@@ -9,17 +9,7 @@ import quire.model.Ticks;
 class CatchUpBudgetTest {
     private static final int MIB = 1 << 20;
 
-    private final CatchUpBudget budget = new CatchUpBudget(100 * MIB, MIB, _ -> 1);
-
-    @Test
-    void onlyAnOverfullHeapCatchesUpOneJournalAtATime() {
-        var overfull = new CatchUpBudget(100 * MIB, MIB, _ -> 2.7);
-
-        assertThat(IntStream.range(0, 45).filter(budget::tryHoldSecondState)).hasSize(45);
-        assertThat(IntStream.range(0, 45).filter(overfull::tryHoldSecondState)).containsExactly(0);
-        overfull.finish(0);
-        assertThat(IntStream.range(1, 45).filter(overfull::tryHoldSecondState)).containsExactly(1);
-    }
+    private final CatchUpBudget budget = new CatchUpBudget(100 * MIB, MIB);
 
     @Test
     void itSaysWhenItsLimitMayBeWhatSlowsTheCopies() {

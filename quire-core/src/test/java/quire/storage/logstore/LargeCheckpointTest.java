@@ -1,12 +1,11 @@
 package quire.storage.logstore;
 
-import quire.partition.JournalState;
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.entry.Payload;
+import quire.partition.JournalState;
 import quire.storage.StoreConfig;
 
 /** Each of three journals has a state that outweighs the log between two checkpoints, as with millions of partitions. */
@@ -52,6 +52,7 @@ class LargeCheckpointTest {
     @Test
     void aStateThatWasLoadedAtTheStartIsFreedOnceAnotherIsInstalled() throws IOException {
         workload.crashAndCheck();
+        workload.running().drain();
         var replica = workload.journals.getFirst().replica();
         var loaded = new WeakReference<>(replica.state());
 

@@ -1,6 +1,5 @@
 package quire.security.admission;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.security.admission.Origin.Reputation.HAS_ONLY_FAILED;
 import static quire.security.admission.Origin.Reputation.UNKNOWN;
@@ -14,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FairWorkersTest {
     private final FairWorkers workers = new FairWorkers("test", 1);
