@@ -10,3 +10,7 @@ A review of the documents collected faults that the journal admitted and the kno
 | Lost metadata reverts a queue's settings | [Fixed](../bugs/queues/lost-metadata-reverted-queue-settings.md) |
 | Bills fail at seven moves a second | Not reproduced: none of 6 failed during 380 moves in 40 s. Ledgers count bytes where they lie, so a bill no longer waits for moves |
 | The console's redrive stops at a batch that inflates past 16 MiB | [Fixed](../bugs/queues/redrive-repeated-and-skipped-letters.md). `RedriveTest.consolesRedrive…` shows it |
+
+**An attempt at small fetches.** [A patch](four-admitted-faults-looked-at-again.patch) lets a connection start only as many reads as its last reply could use, and doubles that while all fit.
+It wastes fewer, but `QuotaTest.smallFetchesReadNoMore…` still fails: each doubling wastes a read, and a new connection starts at sixteen. It could also slow honest consumers of mixed sizes, so it stayed out.
+A whole fix needs each batch's size from the index before the read.
