@@ -12,5 +12,6 @@ A review of the documents collected faults that the journal admitted and the kno
 | The console's redrive stops at a batch that inflates past 16 MiB | [Fixed](../bugs/queues/redrive-repeated-and-skipped-letters.md). `RedriveTest.consolesRedrive…` shows it |
 
 **An attempt at small fetches.** [A patch](four-admitted-faults-looked-at-again.patch) lets a connection start only as many reads as its last reply could use, and doubles that while all fit.
-It wastes fewer, but `QuotaTest.smallFetchesReadNoMore…` still fails: each doubling wastes a read, and a new connection starts at sixteen. It could also slow honest consumers of mixed sizes, so it stayed out.
+With it, `QuotaTest.smallFetchesReadNoMore…` still read 260 batches for the 20 that were paid, of a possible 320. It counts only those that `DiskReads` drops, and most seem to be left out later, by the client's limit.
+Even with that mended, each doubling would waste a read, and a new connection would start at sixteen. So it stayed out.
 A whole fix needs each batch's size from the index before the read.

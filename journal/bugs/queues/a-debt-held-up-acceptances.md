@@ -20,4 +20,4 @@ So was one on a node that had no heap for its fetch session.
 
 **Tests.** `HeldFetchTest`, and `QuotaTest.aDebtOfRequestsLetsOne…`. The finder's cases then repeated none of 34 and of 1,849 jobs.
 
-**Left.** A debt of `requests` still holds up heartbeats.
+**Left.** A debt of `requests` still holds up heartbeats. And in one run at `bytes-out`, on busy cores, Sarama's members read nothing twice, but a lone one joined twice and four joined 9 times, against 1 and 5 without a quota. Why isn't known.
