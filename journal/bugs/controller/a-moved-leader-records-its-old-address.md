@@ -4,7 +4,7 @@
 Found by CI: `SeedsTest.theWholeClusterMovesThoughNoControllerIsASeed` failed once.
 
 **How it showed.** After all nodes had moved, a controller that was no seed restarted, and waited for the other two for good. The test restarts node 4, whatever its role.
-A script that restarts the *leader* hung in 2 of its first 7 runs.
+A script that restarts the *leader* hung in 2 of its first 7 runs, and in none of 8 after the fix.
 
 **Cause.** Three faults, in a row:
 

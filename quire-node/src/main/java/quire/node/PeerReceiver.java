@@ -162,7 +162,17 @@ final class PeerReceiver implements PeerLinks.Receiver {
     @Override
     public List<Controllers.Seat> controllers() {
         List<Controllers.Seat> current = engine.get().cluster().controllers().voters();
-        return current.isEmpty() ? controllersFile.known() : current;
+        return current.isEmpty() ? savedControllers() : current;
+    }
+
+    /** 0.2.0 may have left no file, or one that still names the founders. An emptied disk goes by what its seeds say instead. */
+    private List<Controllers.Seat> savedControllers() {
+        List<Controllers.Seat> known = controllersFile.known();
+        boolean namesOnlySeeds =
+                known.stream().allMatch(seat -> config.controllers().containsKey(seat.node()));
+        return namesOnlySeeds && clusterId() != 0 && voter instanceof Voter local
+                ? Controllers.Seat.all(local.quorum().storedVoters())
+                : known;
     }
 
     @Override

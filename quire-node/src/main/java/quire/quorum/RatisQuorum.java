@@ -181,8 +181,17 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
 
     @Override
     public SortedMap<Integer, Address> voters() {
+        return addressesOf(seating.voters());
+    }
+
+    /** See {@link Seating#storedVoters}. */
+    public SortedMap<Integer, Address> storedVoters() {
+        return addressesOf(seating.storedVoters());
+    }
+
+    private static SortedMap<Integer, Address> addressesOf(List<QuorumConfig.Voter> seated) {
         SortedMap<Integer, Address> voters = new TreeMap<>();
-        seating.voters().forEach(voter -> voters.put(voter.id(), Address.ofQuorumPort(voter.host(), voter.port())));
+        seated.forEach(voter -> voters.put(voter.id(), Address.ofQuorumPort(voter.host(), voter.port())));
         return voters;
     }
 

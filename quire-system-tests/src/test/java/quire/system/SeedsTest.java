@@ -2,6 +2,8 @@ package quire.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,21 @@ class SeedsTest {
         cluster.node(4).restart();
         cluster.awaitReady();
         assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("paid\n");
+    }
+
+    @Test
+    void theWholeClusterMovesThoughOnlyTheRostersSayWhoTheControllersAre() throws IOException {
+        setControllers("1,4,5");
+        cluster.killAll();
+        for (NodeProcess node : cluster.nodes()) {
+            Files.deleteIfExists(node.data().resolve("controllers.known"));
+            node.moveTo(cluster.sparePort());
+        }
+
+        cluster.startStopped();
+
+        awaitTheTopicAt(1, 4, 5);
+        cluster.awaitReady();
     }
 
     private void setControllers(String ids) {

@@ -84,6 +84,14 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         return book.addresses(roster);
     }
 
+    /** As the latest roster on this disk has them. Empty for the founders', which has no addresses. */
+    public List<Voter> storedVoters() {
+        Roster stored = roster;
+        return stored.generation() == 0
+                ? List.of()
+                : stored.seats().stream().map(Roster.Seat::voter).toList();
+    }
+
     public List<String> hostsOf(int node) {
         return book.all(roster, node).stream().map(Voter::host).toList();
     }
