@@ -25,9 +25,12 @@ or on a copy from after that very run's clean stop. Otherwise the journal waits 
 That works on 0.2.0, and the fault `POWER_CUT_ALL_AFTER_COPY` demands it. A copy from just before a crash and one from just after it look alike, so three copies must go on.
 It also struck the disks from the journal's row at first, so that putting the originals back didn't help.
 
+An independent test then put two folders back with `rsync -ac`, and 140 offsets were used twice. The file whose birth was watched never changes, so rsync had left it alone.
+A node now also looks for files in its store that were born after their last change. Watching the newest log file's birth instead would take a flushed write at each new file.
+
 **Cost.** Two folders that are copied after a crash wait for the third node, though they have lost nothing. If its disk is gone, starting it with an empty one ends the wait.
 
-**What it can't cover.** Three copies, or two beside an empty disk. A volume that is rolled back in place, or files that are overwritten in place, leave nothing to see. Nor does a whole cluster, controllers included, that goes back to copies from one clean stop, since that is
+**What it can't cover.** Three copies, or two beside an empty disk. A volume that is rolled back in place, or files that are overwritten in place or replaced singly without their times, leave nothing to see. Nor does a whole cluster, controllers included, that goes back to copies from one clean stop, since that is
 also how a cluster is moved. Reading the serial was tested against a made-up tree of devices, and not against real volumes.
 
 **Tests.** `OldDisksTest.twoDisksThatShowToBeCopies…`, `CopiedFoldersTest` and `FolderOriginTest`. `OldDisksTest.twoCopiesFromTheLastSeconds…` rolls disks back in place, and is expected to fail.

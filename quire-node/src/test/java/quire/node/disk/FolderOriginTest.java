@@ -1,11 +1,14 @@
 package quire.node.disk;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,8 +18,9 @@ class FolderOriginTest {
     Path root;
 
     private FolderOrigin start(long incarnation, String folder) throws IOException {
+        Path data = Files.createDirectories(root.resolve(folder));
         return FolderOrigin.atStartOf(
-                incarnation, Files.createDirectories(root.resolve(folder)), root.resolve("devices"));
+                incarnation, data, FolderOrigin.lastCopiedInto(data.resolve("store")), root.resolve("devices"));
     }
 
     private void setSerial(String serial) throws IOException {
@@ -45,6 +49,23 @@ class FolderOriginTest {
         assertThat(start(2, "copy").wasCopiedSince(1)).isTrue();
         assertThat(start(3, "copy").wasCopiedSince(1)).isTrue();
         assertThat(start(4, "copy").wasCopiedSince(2)).isFalse();
+    }
+
+    @Test
+    void aFolderIsACopyIfOnlyItsLogWasPutBack() throws IOException {
+        Path log = Files.createDirectories(root.resolve("data/store")).resolve("1.log");
+        Files.writeString(log, "ordered, paid");
+        start(1, "data");
+        assertThat(start(2, "data").wasCopiedSince(1)).isFalse();
+
+        Path older = Files.writeString(log.resolveSibling("1.log.part"), "ordered");
+        Files.setLastModifiedTime(older, FileTime.from(Instant.now().minusSeconds(60)));
+        Files.move(older, log, REPLACE_EXISTING);
+
+        assertThat(start(3, "data").wasCopiedSince(2)).isTrue();
+        assertThat(start(4, "data").wasCopiedSince(3)).isFalse();
+        Files.writeString(log, "ordered, packed");
+        assertThat(start(5, "data").wasCopiedSince(4)).isFalse();
     }
 
     @Test
