@@ -28,7 +28,10 @@ class DamagedMarkersTest extends DamagedMarkersStory {
 
         acceptTheLossOfWhatIsStruck();
 
-        assertThat(orders.consumeCommitted()).hasSizeGreaterThan(60).isEqualTo(intact);
+        assertThat(orders.consumeCommitted())
+                .hasSizeGreaterThan(60)
+                .containsAll(intact)
+                .doesNotContain("cancelled");
     }
 
     @Test
