@@ -125,18 +125,24 @@ class QueuesTest extends TenantWithQueues {
     void stuckMessageHoldsUpNoneOfTenThousandBehindIt() throws Exception {
         createQueue("bulk", "share.record.lock.duration.ms", "600000");
         send("bulk", List.of("stuck"));
-        try (var stuck = StockWorkers.subscribe(settings("bulk"), "bulk")) {
+        Map<String, Object> oneAtATime = settings("bulk");
+        oneAtATime.put("max.poll.records", 1);
+        try (var stuck = StockWorkers.subscribe(oneAtATime, "bulk")) {
             ConsumerRecord<String, String> held = takeOne(stuck);
             assertThat(held.value()).isEqualTo("stuck");
-            // Its client may have sent a further fetch, which would take jobs too. This waits for that to end.
             stuck.acknowledge(held, AcknowledgeType.RENEW);
             stuck.commitSync();
+            // If a poll began just as that job arrived, the client goes on fetching until it has another.
+            send("bulk", List.of("spare"));
             List<String> jobs = numbered(10_000);
             send("bulk", jobs);
 
             try (var workers = accepting(3, "bulk")) {
                 workers.awaitAll(jobs);
-                assertThat(workers.values().stream().sorted()).isEqualTo(jobs);
+                assertThat(workers.values().stream()
+                                .filter(job -> !job.equals("spare"))
+                                .sorted())
+                        .isEqualTo(jobs);
             }
         }
     }
