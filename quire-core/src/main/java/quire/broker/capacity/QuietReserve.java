@@ -30,6 +30,7 @@ public final class QuietReserve {
     }
 
     private final TenantBytes local;
+    private final Map<String, DiskOverdraft> overdrafts = new HashMap<>();
     private final Predicate<String> holdsMost;
     private final Map<String, Boolean> fillers = new HashMap<>();
     private Map<String, Growth> byTenant = new HashMap<>();
@@ -59,6 +60,14 @@ public final class QuietReserve {
         return growth.isModest(headroom);
     }
 
+    /** See {@link DiskOverdraft}. A tenant has one for each time of scarcity. */
+    public boolean tryOverdraw(String tenant, int bytes) {
+        noteScarcity();
+        return overdrafts
+                .computeIfAbsent(tenant, _ -> new DiskOverdraft(() -> local.count(tenant)))
+                .tryTake(bytes, tick);
+    }
+
     /** Whether most of what this node holds is the tenant's. It is counted once in each time of scarcity. */
     public boolean hasFilledTheDisk(String tenant) {
         noteScarcity();
@@ -77,7 +86,8 @@ public final class QuietReserve {
     }
 
     public void tick() {
-        if (++tick - scarceTick > FORGET_TICKS && !(byTenant.isEmpty() && fillers.isEmpty())) {
+        if (++tick - scarceTick > FORGET_TICKS && !(byTenant.isEmpty() && fillers.isEmpty() && overdrafts.isEmpty())) {
+            overdrafts.clear();
             fillers.clear();
             byTenant = new HashMap<>();
         }

@@ -95,10 +95,16 @@ public final class SpaceAdmission implements NodeService {
         if (tenant.equals(Topic.GROUPS)) {
             return headroom == Headroom.EXHAUSTED ? Outcome.DISK_FULL : Outcome.OK;
         }
-        if (tenants.isSuspended(tenant)) {
+        boolean mayOverdraw = write.retry().mayOverdraw();
+        if (tenants.isSuspended(tenant) && !mayOverdraw) {
             return Outcome.SUSPENDED;
         }
-        if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
+        boolean lacksRoom =
+                headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom));
+        if (lacksRoom
+                && !(mayOverdraw
+                        && headroom != Headroom.EXHAUSTED
+                        && reserve.tryOverdraw(tenant, write.batch().length()))) {
             return Outcome.DISK_FULL;
         }
         if (lacksHeapFor(write, journal)) {
@@ -107,7 +113,7 @@ public final class SpaceAdmission implements NodeService {
         return switch (quota.check(
                 tenant, write.route().partitionId(), write.batch().length())) {
             case FITS -> Outcome.OK;
-            case OVER -> write.retry().mayOverdraw() && quota.allowsOverdraft(tenant) ? Outcome.OK : Outcome.OVER_QUOTA;
+            case OVER -> mayOverdraw && quota.allowsOverdraft(tenant) ? Outcome.OK : Outcome.OVER_QUOTA;
             case UNSURE -> Outcome.UNAVAILABLE;
         };
     }

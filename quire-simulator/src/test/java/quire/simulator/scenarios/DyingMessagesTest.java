@@ -47,14 +47,37 @@ class DyingMessagesTest extends QueueStory {
     void letterPassesTheQuotaOnceRetentionWaitsForIt() {
         SimulatedPartition letters = createLetters();
         limitTo(1000);
+
+        checkThatOnlyAnOverdueLetterPasses(letters, "quota");
+    }
+
+    private void checkThatOnlyAnOverdueLetterPasses(SimulatedPartition letters, String obstacle) {
         rejectTheSecond();
         cluster.runFor(ofSeconds(5));
-        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).problem()).contains("quota");
+        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).problem()).contains(obstacle);
 
         retainBriefly();
 
         assertThat(letters.consumeAll()).containsExactly("[1-2]");
         assertThat(jobs.startOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void letterPassesFullDisksOnceRetentionWaitsForIt() {
+        SimulatedPartition letters = createLetters();
+        cluster.nodes().forEach(node -> node.fillDisk(12_000));
+        cluster.runFor(ofSeconds(1));
+
+        checkThatOnlyAnOverdueLetterPasses(letters, "disks are full");
+    }
+
+    @Test
+    void letterPassesASuspensionOnceRetentionWaitsForIt() {
+        SimulatedPartition letters = createLetters();
+        cluster.administer(new TenantCommand.SetSuspended(jobs.topic().tenant(), true));
+        cluster.runFor(ofSeconds(1));
+
+        checkThatOnlyAnOverdueLetterPasses(letters, "suspended");
     }
 
     @Test

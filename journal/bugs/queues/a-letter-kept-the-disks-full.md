@@ -1,0 +1,17 @@
+# A dead letter kept the disks full
+<!-- index: Consumer groups and queues | A letter that retention waits for passes full disks and a suspension -->
+
+An independent test of the operator's tools filled the disks with a queue's backlog, and rejected one job in 20. The runbook's cap on retention then freed nothing, and no tenant could write.
+
+**Cause.** [Retention stops at a dying message](retention-took-a-message-before-its-letter.md), whose letter was excused only from `stored-bytes`. Full disks closed the same circle, and so did a suspension.
+
+**Fix.** Such a letter passes both. On full disks it takes the room that is kept for groups, so each node lets a tenant grow by only 2 MiB in that way, less what retention has freed there.
+
+| option | verdict |
+|---|---|
+| Retention stops waiting on full disks | It would lose letters that were promised |
+| No bound | 200 groups could each copy a topic, and stop every tenant's commits |
+
+**Left.** No letter is written once the reserve is gone too, or if letters outweigh what they free on their leader's node by 2 MiB, or at cluster version 1. DeleteRecords frees the space then.
+
+**Tests.** `DyingMessagesTest.letterPassesFullDisks…` and `letterPassesASuspension…`, and `DiskOverdraftTest`.
