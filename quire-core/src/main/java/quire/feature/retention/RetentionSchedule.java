@@ -160,7 +160,8 @@ final class RetentionSchedule {
             return isGone(partition) ? 0 : clock.getAsLong() + RECHECK_MILLIS;
         }
         SealedPiece earlier = partition.piece().oldestRetained();
-        if (partition.piece().sealed() || (earlier == null && partition.isEmpty())) {
+        // A copy is no partition even before it is sealed, and can't be swapped in once it is trimmed.
+        if (partition.piece().sealed() || PieceIds.isCopy(partition.id()) || (earlier == null && partition.isEmpty())) {
             return NEVER;
         }
         RetentionLimits limits = RetentionLimits.of(topic, catalog);

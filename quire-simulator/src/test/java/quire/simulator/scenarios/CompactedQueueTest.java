@@ -28,6 +28,7 @@ import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.TenantId;
+import quire.model.metadata.Topic;
 import quire.simulator.Blueprint;
 import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
@@ -73,6 +74,29 @@ class CompactedQueueTest {
             compactPromptly();
 
             assertThat(readAfter(ofSeconds(30))).hasSize(400);
+        }
+
+        @Test
+        void aPartitionIsCleanedThoughADyingMessageKeepsItAboveItsSizeLimit() {
+            configureGroup(QueueSettings.DEAD_LETTER_TOPIC, "acme.missing");
+            order(QueueOrder.Verb.START);
+            write(IntStream.range(0, 200)
+                    .mapToObj(i -> "key" + i % 100 + "=" + "x".repeat(9000))
+                    .toArray(String[]::new));
+            take();
+            say(0, 1, Acknowledgement.Type.REJECT);
+            say(1, 200, Acknowledgement.Type.ACCEPT);
+
+            var settings = Map.of(
+                    CleanupPolicy.POLICY,
+                    "compact,delete",
+                    CleanupPolicy.MAX_LAG_MS,
+                    "100",
+                    Topic.RETENTION_BYTES,
+                    "10000");
+            cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), settings, List.of()));
+
+            assertThat(readAfter(ofSeconds(60))).hasSize(101);
         }
 
         @ParameterizedTest
