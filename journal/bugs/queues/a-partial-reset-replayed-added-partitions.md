@@ -17,7 +17,7 @@ It was [fixed](reset-replayed-other-partitions.md), and came back with [the fix 
 
 The first count stands, even if the reset that brought it failed, since that may have taken effect in part.
 
-**Cost.** One more commit before a start, and before a new group's reset, so those wait while the first partition has no leader. Two kinds of entry and two fields of a row, from cluster version 2.
-Groups from before that, and those whose record an accepted loss has taken, count as old as their topic. They can get old jobs, as on 0.2.0, but skip none.
+**Cost.** One more commit before a start or a reset, so those wait while the first partition has no leader. Two kinds of entry and two fields of a row, from cluster version 2.
+Groups from before that, and those whose record an accepted loss has taken, count as old as their topic. They can get old jobs, as on 0.2.0.
 
 **Tests.** `ShareRequestsTest.partitionThatWasAddedBefore…`. `QueueStartsModelTest` draws resets, workers, deletions, growth, moves and failovers under compaction, and compares each start and each survivor with a model.

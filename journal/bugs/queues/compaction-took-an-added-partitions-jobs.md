@@ -24,4 +24,7 @@ The leader appends a reserved row for each such group that has none. From then o
 **Cost.** One question for each pass over an added partition, which isn't cleaned while the first has no leader. A reservation's week begins when it is made. One that slips past its group's deletion
 holds the partition's cleaning for that week, and is dropped at the next pass. It needs cluster version 2.
 
+**What stays.** An independent test of this fix reset a new group at cluster version 1, leaving out the first partition. Nothing can enrol it then, so after the finalisation it is spared only from its next worker or reset on.
+(At first a repeated reset didn't enrol it.) Nor is any added partition spared before the finalisation. `CompactedQueueTest.addedPartitionIsSparedBefore…` is expected to fail.
+
 **Tests.** `CompactedQueueTest.addedPartition…`, `partitionThatIsAdded…` and `reservationThatADeletion…`, and `QueueStartsModelTest`.

@@ -23,6 +23,13 @@ Only a request's first claim now counts. One job in 600 died without transaction
 **What no node can tell.** After an empty poll, Java's client goes on fetching in the background. A worker that then closes, or sleeps through the lock, sends exactly what one does that took the job and failed on it.
 That takes an idle worker that stops within the instant of a last delivery. With a limit of 1 the group has asked for no second delivery, so silence still kills. Until an upgrade is finalised, a worker is isolated on one node only.
 
+**A second look** built nothing. `messageThatEndsItsWorker…` and `idleWorkerThatCloses…` give a node the same requests and demand opposite results, so a fix must make the client say more.
+
+| idea | why not |
+|---|---|
+| Don't count a clean close | A job that throws out of a try-with-resources closes cleanly too, so it would never die |
+| Lend an empty offset beside the job. Java should acknowledge that as a gap only if the application polled, so its close would show whether it saw the job | Not tried, and the best lead. It would help only Java's clean closes, and a commit callback might report an offset that no message has |
+
 **Cost.** One round of messages to the other leaders for each such delivery, and that worker fetches nothing ahead meanwhile. A job that is released until its last delivery, and then ends in silence, comes once more than its limit.
 Three kinds of message, from cluster version 2.
 

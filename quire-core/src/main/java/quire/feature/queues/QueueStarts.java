@@ -24,10 +24,6 @@ public record QueueStarts(QueueDesk desk, Versions versions, Executor executor, 
      * @param orders resets, or starts as the group's setting has them
      */
     public record InTopic(Topic topic, boolean hasStarted, List<QueueOrder> orders) {
-        private boolean needsEnrolment() {
-            return orders.stream().anyMatch(order -> !hasStarted || order.verb() != QueueOrder.Verb.RESET);
-        }
-
         /** It counts only if none is on record. */
         private int proposedCount() {
             return hasStarted ? 0 : topic.partitionCount();
@@ -47,7 +43,7 @@ public record QueueStarts(QueueDesk desk, Versions versions, Executor executor, 
     /** Gives a status for each order, by partition. If an enrolment fails, its topic's orders fail in the same way. */
     public CompletableFuture<Map<Long, QueueStatus>> carryOut(List<InTopic> topics) {
         List<QueueOrder> enrolments = topics.stream()
-                .filter(each -> versions.allows(2) && each.needsEnrolment())
+                .filter(each -> versions.allows(2) && !each.orders().isEmpty())
                 .map(each -> new QueueOrder(each.topic().partitionId(0), QueueOrder.Verb.ENROL, each.proposedCount()))
                 .toList();
         return enrolments.isEmpty()

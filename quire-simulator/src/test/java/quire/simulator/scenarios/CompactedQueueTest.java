@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
@@ -192,16 +193,6 @@ class CompactedQueueTest {
             assertThat(order(added, QueueOrder.Verb.DESCRIBE).startOffset()).isEqualTo(2);
         }
 
-        private SimulatedPartition addPartition() {
-            int index = orders.topic().partitionCount();
-            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), index + 1));
-            cluster.runFor(ofSeconds(1));
-            return cluster.partitions().stream()
-                    .filter(each -> each.id() == orders.topic().partitionId(index))
-                    .findAny()
-                    .orElseThrow();
-        }
-
         private void configureGroup(String name, String value) {
             cluster.administer(
                     new AdminCommand.ConfigureGroup("acme.workers", TenantId.NONE, Map.of(name, value), List.of()));
@@ -292,6 +283,21 @@ class CompactedQueueTest {
         }
 
         @Test
+        @ExpectedToFail(
+                value = "An older build can neither list nor reserve queues",
+                withExceptions = AssertionError.class)
+        void addedPartitionIsSparedBeforeTheFinalisation() {
+            order(QueueOrder.Verb.START);
+            compactPromptly();
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(added.readRecords()).hasSize(2);
+        }
+
+        @Test
         void aPassEndsAtTheFirstUnfinishedJob() {
             order(QueueOrder.Verb.START);
             write("a=1", "a=2", "a=3", "a=4", "a=");
@@ -322,6 +328,16 @@ class CompactedQueueTest {
                     CleanupPolicy.DELETE_RETENTION_MS,
                     "100");
             cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), settings, List.of()));
+        }
+
+        SimulatedPartition addPartition() {
+            int index = orders.topic().partitionCount();
+            cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), index + 1));
+            cluster.runFor(ofSeconds(1));
+            return cluster.partitions().stream()
+                    .filter(each -> each.id() == orders.topic().partitionId(index))
+                    .findAny()
+                    .orElseThrow();
         }
 
         void write(String... texts) {
