@@ -11,4 +11,6 @@
 
 **Left.** A journal that takes longer to load, or has no leader, counts for nothing meanwhile. Waiting for it would keep such tenants' other groups from growing for as long as it is down.
 
+[An unfinished patch](groups-in-transit-did-not-count.patch) asks each journal's new leader until it has loaded and announced its groups. Its test fails: `followCoordinators` has yet to call `noteUnloaded`.
+
 **Test.** `ClusterHoldingsTest.aDeadNodesGroupsCountForAsLong…`.
