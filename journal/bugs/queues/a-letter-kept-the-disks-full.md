@@ -5,13 +5,15 @@ An independent test of the operator's tools filled the disks with a queue's back
 
 **Cause.** [Retention stops at a dying message](retention-took-a-message-before-its-letter.md), whose letter was excused only from `stored-bytes`. Full disks closed the same circle, and so did a suspension.
 
-**Fix.** Such a letter passes both. On full disks it takes the room that is kept for groups, so each node lets a tenant grow by only 2 MiB in that way, less what retention has freed there.
+**Fix.** Such a letter passes both. On full disks it takes the room that is kept for groups, so each node lets a tenant grow by only 2 MiB in that way.
 
 | option | verdict |
 |---|---|
 | Retention stops waiting on full disks | It would lose letters that were promised |
 | No bound | 200 groups could each copy a topic, and stop every tenant's commits |
 
-**Left.** No letter is written once the reserve is gone too, or if letters outweigh what they free on their leader's node by 2 MiB, or at cluster version 1. DeleteRecords frees the space then.
+**Found later,** by an independent test of this fix. At first, what had expired was taken off the 2 MiB. But it stays on the disk until its file is freed, so 26 MiB of letters used up the reserve, and other tenants could commit no offsets. Nothing is taken off now.
+
+**Left.** No letter is written once the reserve is gone too, or beyond those 2 MiB, or at cluster version 1. DeleteRecords frees the space then.
 
 **Tests.** `DyingMessagesTest.letterPassesFullDisks…` and `letterPassesASuspension…`, and `DiskOverdraftTest`.

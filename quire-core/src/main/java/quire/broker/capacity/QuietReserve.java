@@ -63,9 +63,7 @@ public final class QuietReserve {
     /** See {@link DiskOverdraft}. A tenant has one for each time of scarcity. */
     public boolean tryOverdraw(String tenant, int bytes) {
         noteScarcity();
-        return overdrafts
-                .computeIfAbsent(tenant, _ -> new DiskOverdraft(() -> local.count(tenant)))
-                .tryTake(bytes, tick);
+        return overdrafts.computeIfAbsent(tenant, _ -> new DiskOverdraft()).tryTake(bytes);
     }
 
     /** Whether most of what this node holds is the tenant's. It is counted once in each time of scarcity. */
