@@ -211,7 +211,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
-- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): the same p99, and 3 to 19% more CPU in the latest runs, without a bucket
+- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): the same p99, and 14 to 41% more CPU in the latest runs, without a bucket
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
 
 ### Other entries
@@ -253,6 +253,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [the-promises-checked-as-a-service](experiments/the-promises-checked-as-a-service.md): recorded runs under faults, each promise's verdict, and what nobody checked
 - [trying-to-use-an-offset-twice](experiments/trying-to-use-an-offset-twice.md): A review of the jump after an accepted loss: one loss found and fixed, two runs under load, and the tests that changed
 - [twenty-five-thousand-schedules](experiments/twenty-five-thousand-schedules.md): Seven failed: five by the checker's mistake, one without a quorum, and one that is open
+- [twenty-thousand-added-schedules](experiments/twenty-thousand-added-schedules.md): 12 of 17,600 failed
 - [what-grows-under-churn](experiments/what-grows-under-churn.md): two leaks, several caches that fill slowly, and the bills of deleted tenants
 
 ## Bugs
@@ -312,6 +313,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [native-libraries-that-do-not-load](bugs/commands/native-libraries-that-do-not-load.md): Native libraries that don't load lost a topic, and had sound batches called invalid
 - [quire-consume-after-a-loss](bugs/commands/quire-consume-after-a-loss.md): it committed without epochs, and its next run skipped new messages
 - [restarts-under-systemd](bugs/commands/restarts-under-systemd.md): five quick exits could have been the last
+- [restore-threw-against-old-nodes](bugs/commands/restore-threw-against-old-nodes.md): it now refuses before it begins
+- [sigterm-during-an-http-reply](bugs/commands/sigterm-during-an-http-reply.md): a worker gave a listener to a loop that had stopped
 - [sigterm-during-the-start](bugs/commands/sigterm-during-the-start.md): partly open; a starting node exited with 143
 - [small-things-for-operators](bugs/commands/small-things-for-operators.md): a stack trace for early data, another for a deleted topic, and wrong versions in the documents
 - [the-console-refuses-rightful-logins](bugs/commands/the-console-refuses-rightful-logins.md): one with only a SHA-512 password, and a consumer that looked at its topic's partitions
@@ -324,11 +327,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Consumer groups and queues
 
 - [a-cut-off-coordinator-holds-transactional-offsets](bugs/groups/a-cut-off-coordinator-holds-transactional-offsets.md): it told producers to retry there, though the group had moved
+- [a-debt-held-up-acceptances](bugs/queues/a-debt-held-up-acceptances.md): a throttled fetch lay unread, with all that was in it or behind it
 - [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): a shard that loaded during a connection's silence doubted its commit
 - [a-full-queue-lowers-commits](bugs/groups/a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-java-member-repeats-an-old-commit](bugs/groups/a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
+- [a-letter-kept-the-disks-full](bugs/queues/a-letter-kept-the-disks-full.md): A letter that retention waits for passes full disks and a suspension
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
+- [a-partial-reset-replayed-added-partitions](bugs/queues/a-partial-reset-replayed-added-partitions.md): A group enrols in a topic's first partition, with the count of partitions
 - [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
 - [a-refusal-in-mid-rebalance-is-ignored](bugs/groups/a-refusal-in-mid-rebalance-is-ignored.md): A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss
 - [a-stale-assignment-stops-an-upgrade](bugs/groups/a-stale-assignment-stops-an-upgrade.md): the library's assignor failed on a partition that doesn't exist
@@ -340,7 +346,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-upgrade-during-a-rebalance](bugs/groups/an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
 - [backed-off-jobs-filled-the-heap](bugs/queues/backed-off-jobs-filled-the-heap.md): The queues' budget ignored the heap, and a range took four times its weight
 - [cleaning-removes-unfinished-jobs](bugs/groups/cleaning-removes-unfinished-jobs.md): a later message with the same key replaced a job that no worker had finished
-- [compaction-took-an-added-partitions-jobs](bugs/queues/compaction-took-an-added-partitions-jobs.md): An added partition isn't cleaned while it lacks a queue that the first has
+- [compaction-took-an-added-partitions-jobs](bugs/queues/compaction-took-an-added-partitions-jobs.md): An added partition reserves a queue for each group that enrolled before it
 - [crowded-shard-never-loads](bugs/groups/crowded-shard-never-loads.md): Three tenants made a shard of groups unloadable
 - [delayed-queue-missed-a-job](bugs/queues/delayed-queue-missed-a-job.md): Only a waiting fetch let a write start a sweep
 - [delayed-queue-repeated-an-accepted-job](bugs/queues/delayed-queue-repeated-an-accepted-job.md): An empty read was taken to end at offset 0
@@ -371,6 +377,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Fetches and metadata
 
+- [a-batch-that-began-in-a-gap-stopped-readers](bugs/reads/a-batch-that-began-in-a-gap-stopped-readers.md): its aborts were never found after a restore
 - [a-dead-follower-stalls-older-clients](bugs/reads/a-dead-follower-stalls-older-clients.md): only clients that are known to come back are referred
 - [a-deleted-name-that-was-forgotten](bugs/reads/a-deleted-name-that-was-forgotten.md): a name is forgotten only once every leader has heard of its deletion
 - [a-deleted-topic-is-still-read](bugs/reads/a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed
@@ -412,6 +419,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Producers
 
+- [a-debt-hid-a-hang-up](bugs/producers/a-debt-hid-a-hang-up.md): writes were stored from connections that their clients had closed, and a stop left others unread
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
 - [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age gives it away, and some late writes too
@@ -422,13 +430,15 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-producer-that-returns-to-many-partitions](bugs/producers/a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [a-refusal-makes-librdkafka-repeat-others](bugs/producers/a-refusal-makes-librdkafka-repeat-others.md): open: it sends unanswered batches again under a new epoch, and no node can safely tell
 - [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): the connection was closed, so its producer retried until it timed out; a node now takes 100 MiB, one such request at a time
-- [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): open: backups have no sequence numbers
+- [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): backups now have producers' rows, cut to the saved messages
 - [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
 - [a-stored-batch-refused-for-good](bugs/producers/a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [a-taken-back-sequence-waits-for-its-batch](bugs/producers/a-taken-back-sequence-waits-for-its-batch.md): Other messages wait two seconds for the batch whose sequence they took, and restamped retries carry a digest
 - [a-very-late-retry](bugs/producers/a-very-late-retry.md): a retry after a day, or after 15 minutes on a busy partition, was stored twice
 - [adding-a-partition-denies-a-new-topic](bugs/producers/adding-a-partition-denies-a-new-topic.md): it answered from the node's own catalog, without a sync
 - [an-archive-damaged-everywhere](bugs/producers/an-archive-damaged-everywhere.md): forgotten producers waited for good, and no loss could be accepted
+- [an-old-retry-waits-for-the-bucket](bugs/producers/an-old-retry-waits-for-the-bucket.md): open: only the evicted original has its offset
+- [balancing-reordered-sarama](bugs/producers/balancing-reordered-sarama.md): it is a fragile writer too
 - [batches-refused-for-their-neighbours](bugs/producers/batches-refused-for-their-neighbours.md): the limit on decompression was the request's, and its error is final
 - [batches-that-come-after-the-sweep](bugs/producers/batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
 - [delivered-but-never-stored](bugs/producers/delivered-but-never-stored.md): a forgotten producer's second batch overtook its first, and librdkafka reported both
@@ -446,6 +456,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [rehoming-loses-first-writes](bugs/producers/rehoming-loses-first-writes.md): writes with acks=0 are now forwarded to the new leader
 - [retries-that-the-header-hides](bugs/producers/retries-that-the-header-hides.md): a lone message across a change of settings, and a compressed batch with new times from long ago
 - [retry-older-than-five-batches](bugs/producers/retry-older-than-five-batches.md): after a failover, a stock producer could be stuck
+- [sarama-never-recovered](bugs/producers/sarama-never-recovered.md): retriable refusals of its stale sequences fed themselves
 - [sarama-was-taken-for-kafkajs](bugs/producers/sarama-was-taken-for-kafkajs.md): its rebatched retries were stored again
 - [slow-producers-cut-off](bugs/producers/slow-producers-cut-off.md): Producers on a slow link were cut off
 
@@ -454,10 +465,12 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-clock-jump-during-a-restore](bugs/recovery/a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start
 - [a-commit-across-a-loss-is-hidden-later](bugs/recovery/a-commit-across-a-loss-is-hidden-later.md): once its neighbours' aborts were unlisted, a scan took it for aborted too
 - [a-commit-in-a-forgotten-partition](bugs/recovery/a-commit-in-a-forgotten-partition.md): it stopped `group describe` and `group seek`; the lag after a loss is still open
+- [a-jump-without-an-id](bugs/recovery/a-jump-without-an-id.md): a jump now passes over the ids that retained pieces have
 - [a-late-commit-hides-a-loss](bugs/recovery/a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
 - [a-loss-ends-librdkafkas-producer](bugs/recovery/a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it
 - [a-loss-excuses-gaps-in-later-topics](bugs/recovery/a-loss-excuses-gaps-in-later-topics.md): the leniency went by the journal and the cluster, never by the topic's age
 - [a-loss-of-moved-partitions-left-no-trace](bugs/recovery/a-loss-of-moved-partitions-left-no-trace.md): Commits did not go back when only the loss of moved partitions was accepted
+- [a-lost-tombstone-revived-a-pending-offset](bugs/recovery/a-lost-tombstone-revived-a-pending-offset.md): loading drops the offsets that are pending at a placeholder
 - [a-partition-that-starts-again](bugs/recovery/a-partition-that-starts-again.md): deleted messages came back in place of new ones
 - [a-piece-in-a-forgotten-journal](bugs/recovery/a-piece-in-a-forgotten-journal.md): a slow audit could end a hot journal's leader
 - [a-preview-without-the-forks](bugs/recovery/a-preview-without-the-forks.md): `controller accept-loss` didn't list what forked journals would give up
@@ -466,12 +479,15 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-reopened-transaction-takes-the-next-ones-batches](bugs/recovery/a-reopened-transaction-takes-the-next-ones-batches.md): with only a commit marker lost, an aborted message was delivered as committed
 - [a-void-transaction-stays-open](bugs/recovery/a-void-transaction-stays-open.md): it could never commit, yet held consumers up until its timeout
 - [accept-loss-succeeded-while-they-waited](bugs/recovery/accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile
+- [an-idle-group-across-an-old-loss](bugs/recovery/an-idle-group-across-an-old-loss.md): its stored commit has an epoch after all, so the coordinator asks where that ended
 - [consumers-without-epochs-after-a-loss](bugs/recovery/consumers-without-epochs-after-a-loss.md): Partly open: consumers that don't ask about epochs skip messages after an accepted loss
-- [copies-of-disks-go-unnoticed](bugs/recovery/copies-of-disks-go-unnoticed.md): open; noticing copies was built, and undone because it stops a cluster that is copied after a crash
+- [copies-of-disks-go-unnoticed](bugs/recovery/copies-of-disks-go-unnoticed.md): a node notices that its folder is a copy, and two copies wait for the third replica
+- [damage-near-an-abort-took-the-piece](bugs/recovery/damage-near-an-abort-took-the-piece.md): aborts get their markers back, and groups' shards get placeholders too
 - [decommission-and-set-aside-messages](bugs/recovery/decommission-and-set-aside-messages.md): "holds nothing now" was said of the node with the only copy
 - [departed-producers-writes-dropped](bugs/recovery/departed-producers-writes-dropped.md): A departed producer's writes were thrown away
 - [forgotten-topics-are-noticed](bugs/recovery/forgotten-topics-are-noticed.md): A node that holds a forgotten topic always says so
 - [intact-messages-before-a-hole](bugs/recovery/intact-messages-before-a-hole.md): an accepted loss sets aside what it can no longer serve
+- [lost-metadata-empties-a-table](bugs/recovery/lost-metadata-empties-a-table.md): a cleaning had taken all its keys into a journal that the controllers forgot
 - [no-loss-to-accept](bugs/recovery/no-loss-to-accept.md): `controller accept-loss` denied a loss that `status` had just named
 - [read-errors-during-an-accepted-loss](bugs/recovery/read-errors-during-an-accepted-loss.md): what is set aside waits for errors to pass
 - [replicas-that-parted](bugs/recovery/replicas-that-parted.md): Replicas that have parted ways are always noticed
@@ -482,15 +498,12 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [two-bad-disks](bugs/recovery/two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [what-an-old-catalog-undid](bugs/recovery/what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords
 
-### Replication and failover
-
-- [a-follower-never-gains-on-a-full-link](bugs/replication/a-follower-never-gains-on-a-full-link.md): open; it gets the same share of the link as the follower that is in sync
-
 ### Replication and health
 
 - [a-busy-node-looked-dead](bugs/replication/a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
 - [a-disk-on-the-edge-churned-in-sync-sets](bugs/replication/a-disk-on-the-edge-churned-in-sync-sets.md): a follower that was dropped for its disk served no hold
 - [a-fit-leader-resigns-to-a-lossy-node](bugs/replication/a-fit-leader-resigns-to-a-lossy-node.md): A fit leader resigns to a node that loses large packets
+- [a-follower-never-gains-on-a-full-link](bugs/replication/a-follower-never-gains-on-a-full-link.md): its journals now append half of what it flushes, until it has joined
 - [a-full-link-demotes-a-healthy-node](bugs/replication/a-full-link-demotes-a-healthy-node.md): queues were taken for silence, so leaders changed and messages were repeated
 - [a-full-link-dropped-followers](bugs/replication/a-full-link-dropped-followers.md): its journals ran on two copies, for no gain
 - [a-handoff-too-large-for-the-path](bugs/replication/a-handoff-too-large-for-the-path.md): a leader that can't get a handoff gives way to a follower that can
@@ -514,6 +527,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [answering-pings-is-not-working](bugs/replication/answering-pings-is-not-working.md): a node that got no metadata was given journals, and kept them
 - [asking-the-same-source-twice](bugs/replication/asking-the-same-source-twice.md): a change of leader sent a catch-up back to the node that hadn't answered
 - [claims-that-defeat-each-other](bugs/replication/claims-that-defeat-each-other.md): nodes competed for the last room in a quota, and none got it
+- [cold-nodes-fall-behind](bugs/replication/cold-nodes-fall-behind.md): the JVM's warming up took most of the CPU; an AOT cache and thriftier compilers halve the backlog
 - [consumers-fill-a-link](bugs/replication/consumers-fill-a-link.md): only links between nodes were watched, so a load that crept up looked like illness
 - [copies-on-one-host](bugs/replication/copies-on-one-host.md): all three copies could lie on one machine
 - [copies-that-cannot-reach-each-other](bugs/replication/copies-that-cannot-reach-each-other.md): `safe-to-stop` counted two copies with a cut link between them
@@ -554,6 +568,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [guessing-topics-through-an-upgrade](bugs/security/guessing-topics-through-an-upgrade.md): a tenant could learn which of another's topics exist
 - [honest-names-that-crowd](bugs/security/honest-names-that-crowd.md): a Metadata request for a tenant's own numbered topics was refused
 - [keys-without-an-order](bugs/security/keys-without-an-order.md): requests whose keys hashed alike held a thread for seconds
+- [links-outlived-their-authority](bugs/security/links-outlived-their-authority.md): a node with a stolen key stayed in the cluster after a change of authority
 - [look-ups-with-public-certificates](bugs/security/look-ups-with-public-certificates.md): the console trusted only its own node's
 - [many-surveys-at-once](bugs/security/many-surveys-at-once.md): nodes that were busy answering about health were taken for dead
 - [members-bytes-that-stop-short](bugs/security/members-bytes-that-stop-short.md): one JoinGroup or SyncGroup froze all of a node's groups
@@ -573,20 +588,24 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-crowded-partition-spares-nothing](bugs/storage/a-crowded-partition-spares-nothing.md): at 32 pieces, a cleaning took messages that were seconds old
 - [a-damaged-checkpoint-called-sound](bugs/storage/a-damaged-checkpoint-called-sound.md): `journal verify` read only the copy that recovery needs
 - [a-few-dead-megabytes-keep-a-file](bugs/storage/a-few-dead-megabytes-keep-a-file.md): what was too little to look for was enough to keep a file from counting as mostly dead
+- [a-finished-restore-asked-for-a-new-cluster](bugs/bucket/a-finished-restore-asked-for-a-new-cluster.md): run again after its last step, it didn't say that it was done
 - [a-follower-counts-what-was-trimmed](bugs/storage/a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [a-full-laggard-stops-consumers](bugs/storage/a-full-laggard-stops-consumers.md): it can't catch up, so nobody confirms the leader once the third is down
-- [a-full-node-died-at-each-start](bugs/storage/a-full-node-died-at-each-start.md): partly mended: checkpoints leave the heap alone, but catching up still needs more
+- [a-full-node-died-at-each-start](bugs/storage/a-full-node-died-at-each-start.md): partly mended: replaced states are freed, but catching up can still need more
 - [a-group-waits-for-the-bucket](bugs/bucket/a-group-waits-for-the-bucket.md): the end of an epoch is looked for on the disk first
 - [a-laggard-reported-a-loss](bugs/bucket/a-laggard-reported-a-loss.md): it had evicted ahead of its own map, and took that for a hole
 - [a-large-batch-ends-recovery](bugs/storage/a-large-batch-ends-recovery.md): the log's scanner took a sound batch for damage, at a restart, in the scrub and in a rebuild of the index
 - [a-large-catalog-cannot-be-restored](bugs/bucket/a-large-catalog-cannot-be-restored.md): the restore's commands were four times the size that a node sends
 - [a-late-piece-was-listed-twice](bugs/bucket/a-late-piece-was-listed-twice.md): a late table stayed as it was, though an upload had since tiered what its copy held
+- [a-late-table-shrank-with-a-rebuilt-map](bugs/bucket/a-late-table-shrank-with-a-rebuilt-map.md): a late table was cut where a rebuilt map ended
 - [a-leap-of-the-monotonic-clock](bugs/storage/a-leap-of-the-monotonic-clock.md): it expired young messages, and so did a clock that ran fast
 - [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
 - [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
+- [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): Not fixed: taking the whole batch made messages unreadable
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
+- [a-restore-loaded-forgotten-journals](bugs/bucket/a-restore-loaded-forgotten-journals.md): after lost metadata, stale folders passed for young journals
 - [a-restore-skips-backups-from-the-future](bugs/bucket/a-restore-skips-backups-from-the-future.md): the latest rests on no clock, and times are checked against the bucket's
 - [a-restore-vouches-for-deleted-messages](bugs/bucket/a-restore-vouches-for-deleted-messages.md): backups are later than the time that they vouch for, so a restore now looks for deletions in between
 - [a-restore-vouches-for-what-another-cluster-erases](bugs/bucket/a-restore-vouches-for-what-another-cluster-erases.md): the plan looks for heirs under every prefix that it needs
@@ -604,6 +623,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [damage-under-uncommitted-entries](bugs/storage/damage-under-uncommitted-entries.md): a damaged segment was never mended
 - [deleted-messages-stay-in-the-bucket](bugs/bucket/deleted-messages-stay-in-the-bucket.md): the objects of a lost epoch were never swept
 - [descriptors-of-tables](bugs/storage/descriptors-of-tables.md): a descriptor leaked for each data file
+- [disks-filled-between-ticks](bugs/storage/disks-filled-between-ticks.md): the first write that finds them full now looks for room itself
 - [files-found-at-start](bugs/storage/files-found-at-start.md): two restored disks and a power cut lost messages
 - [full-disks-leave-damage-unmended](bugs/storage/full-disks-leave-damage-unmended.md): a repair waits for room, and consumers for the repair
 - [full-for-its-own-copies](bugs/storage/full-for-its-own-copies.md): a rewrite on a nearly full disk had quiet tenants refused, sometimes for good
@@ -618,6 +638,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [read-errors-that-pass](bugs/storage/read-errors-that-pass.md): read errors that pass made the store delete sound files
 - [rebuilding-on-a-full-node](bugs/storage/rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
 - [replicas-without-the-bucket-evict](bugs/bucket/replicas-without-the-bucket-evict.md): an eviction waits for every replica's mark
+- [retention-trimmed-an-unfinished-copy](bugs/storage/retention-trimmed-an-unfinished-copy.md): A copy that wasn't sealed yet passed for an open partition
 - [scrubbing-across-restarts](bugs/storage/scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
 - [short-retention-is-not-backed-up](bugs/bucket/short-retention-is-not-backed-up.md): they are now uploaded, unless they keep less than a restore may lose
 - [skipped-surveys-free-nothing](bugs/storage/skipped-surveys-free-nothing.md): only the head of the surveys' queue was looked at
@@ -632,7 +653,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
 
-### Tests
+### Testing and measuring
 
 - [a-burst-test-raced-an-election](bugs/tests/a-burst-test-raced-an-election.md): followers that had heard nothing for a second could win a vote as the network healed
 - [the-idle-check-looked-late](bugs/tests/the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
@@ -644,13 +665,19 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-catalog-too-large-to-send](bugs/controller/a-catalog-too-large-to-send.md): a new node gathers it in parts
 - [a-controller-out-of-reach](bugs/controller/a-controller-out-of-reach.md): a controller that kept its quorum but lost its other links fenced everybody
 - [a-drained-node-that-came-back](bugs/controller/a-drained-node-that-came-back.md): a pause undid a finished decommission
+- [a-first-election-ignores-a-slow-disk](bugs/controller/a-first-election-ignores-a-slow-disk.md): a candidate timed only its earlier appends, so it gave up its first election
 - [a-full-disk-empties-the-term-file](bugs/controller/a-full-disk-empties-the-term-file.md): after an election on full disks, the controllers wait for an operator
 - [a-live-quorum-yields-to-a-loss](bugs/controller/a-live-quorum-yields-to-a-loss.md): nodes join a later era only once their own controllers can be no quorum
+- [a-move-with-a-lost-controller-disk](bugs/controller/a-move-with-a-lost-controller-disk.md): open: a moved cluster elects nobody if a controller that is no seed has an empty disk
+- [a-move-without-the-list-of-controllers](bugs/controller/a-move-without-the-list-of-controllers.md): seeds passed on only the controllers that a file of hints named
 - [a-moved-cluster-does-not-come-back](bugs/controller/a-moved-cluster-does-not-come-back.md): nodes and voters that were no seeds were sought only at their old addresses
+- [a-moved-leader-records-its-old-address](bugs/controller/a-moved-leader-records-its-old-address.md): after a whole cluster moved, a restarted controller could wait for ever
 - [a-new-cluster-takes-a-live-ones-id](bugs/controller/a-new-cluster-takes-a-live-ones-id.md): after an accepted loss, because one of its addresses had been the other's
 - [a-new-node-at-an-old-address](bugs/controller/a-new-node-at-an-old-address.md): its answer was taken for the lost node's too, and stored bytes were billed twice
+- [a-read-error-in-a-small-file-ends-a-start](bugs/controller/a-read-error-in-a-small-file-ends-a-start.md): the checks for an upgrade threw whatever their reads did
 - [a-second-cluster-on-empty-folders](bugs/controller/a-second-cluster-on-empty-folders.md): empty controllers founded a new cluster beside the running nodes
 - [a-stuck-controller-gives-way](bugs/controller/a-stuck-controller-gives-way.md): the quorum kept renewing the term of a controller that decided nothing
+- [a-term-ends-during-a-reply](bugs/controller/a-term-ends-during-a-reply.md): Ratis closed its count of pending requests under the thread that was replying to one
 - [a-twin-that-the-voters-forgot](bugs/controller/a-twin-that-the-voters-forgot.md): a refused duplicate took a node's id once the voters had restarted
 - [a-voter-of-a-lost-history](bugs/controller/a-voter-of-a-lost-history.md): a controller kept metadata whose loss had been accepted, and brought it back when it led
 - [a-voter-of-the-last-format](bugs/controller/a-voter-of-the-last-format.md): an old controller's files were taken in if the store was empty
@@ -662,6 +689,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [drained-on-a-starting-nodes-word](bugs/controller/drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
 - [empty-seeds-take-over-a-live-cluster](bugs/controller/empty-seeds-take-over-a-live-cluster.md): a zone returned empty, and the command that status offered emptied the other two
 - [power-cuts-under-the-controllers](bugs/controller/power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
+- [ratis-closes-under-its-own-threads](bugs/controller/ratis-closes-under-its-own-threads.md): a commit or a step-down could go on after the voter had closed
 - [slow-controller-disk](bugs/controller/slow-controller-disk.md): one slow disk slowed every failover
 - [slow-disks-prevent-failover](bugs/controller/slow-disks-prevent-failover.md): each election was given up before its votes were flushed
 - [stale-metadata-behind-a-one-way-cut](bugs/controller/stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it

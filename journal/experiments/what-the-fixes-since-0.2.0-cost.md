@@ -1,5 +1,5 @@
 # What the fixes since 0.2.0 cost
-<!-- index: Measurements | the same p99, and 3 to 19% more CPU in the latest runs, without a bucket -->
+<!-- index: Measurements | the same p99, and 14 to 41% more CPU in the latest runs, without a bucket -->
 
 Three nodes with three cores each carried 100,000 messages of 1 KB a second, over 6,000 partitions, on an idle 32-core AMD EPYC virtual machine. Their data was in memory, and each flush took 250 µs.
 The two builds ran alternately, three times each, for 12 s after 22 s of warming up. CPU is the scheduler's count for the nodes, without their compilers. Every message was verified.
@@ -21,3 +21,14 @@ A second series, by the same method, came after about seventy more fixes.
 | Their p99 to the consumer, ms | 20.0, 10.2, 10.4 | 10.2, 11.3, 10.7 |
 
 The later build took 3%, 19% and 11% more CPU than the run before it. The machine slowed by 19% over the series, by a fixed yardstick, and against that the differences are -1%, 18% and 4%. The cause wasn't traced.
+
+A third series followed thirty more fixes, and the change to an AOT cache.
+
+| | `4ecd9dfd` | `038982f9` |
+|---|---|---|
+| CPU for each message, µs | 26.7, 22.7, 23.0 | 30.5, 27.7, 32.4 |
+| Quiet tenants' p99 to the acknowledgement, ms | 31.9, 7.8, 10.0 | 9.3, 8.4, 10.3 |
+| Their p99 to the consumer, ms | 41.2, 9.0, 11.6 | 11.0, 9.9, 12.2 |
+
+That is 14%, 22% and 41% more CPU. The yardstick was 6 to 16% slower beside the later build. Its engines took 2.0 cores instead of 1.7, and so passed more work to the front end's own threads. Its compilers were still twice as busy,
+so it may not have been warm. The cause wasn't traced.
