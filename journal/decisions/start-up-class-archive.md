@@ -21,7 +21,7 @@ build's time, and it holds no machine code, which matters because `dist/quire` i
 is a judgement: I didn't see the AOT cache fail. `bin/build` makes the archive by running `quire rehearse`: three nodes
 and a few commands in one JVM. That makes a build about 10 s longer on a busy machine.
 
-The AOT cache [replaced it later](../bugs/replication/cold-nodes-fall-behind.md).
+Nodes with few cores [later got the AOT cache](../bugs/replication/cold-nodes-fall-behind.md).
 
 **What went wrong.**
 - The rehearsal first exited with its nodes still running, and one build in the first few died with SIGSEGV in

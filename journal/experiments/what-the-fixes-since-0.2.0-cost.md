@@ -31,4 +31,4 @@ A third series followed thirty more fixes, and the change to an AOT cache.
 | Their p99 to the consumer, ms | 41.2, 9.0, 11.6 | 11.0, 9.9, 12.2 |
 
 That is 14%, 22% and 41% more CPU. The yardstick was 6 to 16% slower beside the later build. Its engines took 2.0 cores instead of 1.7, and so passed more work to the front end's own threads. Its compilers were still twice as busy,
-so it may not have been warm. The cause wasn't traced.
+so it may not have been warm. [The cache alone costs about that much](../bugs/replication/cold-nodes-fall-behind.md), so nodes like these no longer use it.

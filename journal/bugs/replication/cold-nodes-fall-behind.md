@@ -23,11 +23,14 @@ Each figure is the hot producer's longest wait in one run of the first three fau
 | **Thrifty, with a cache from a thrifty rehearsal** | 9.0, 3.8, 3.4 | 9.5, 14.3, 11.3 | 9.5, 6.6, 8.8 |
 | Only the quick compiler | 4.6 | 9.4 | 3.7 |
 
-**Fix.** `bin/build` makes an AOT cache, in which classes and lambdas are already linked, and leaves machine code out of it. The launcher gives the thrifty flags to a node whose `QUIRE_CORES` is two or less.
+**Fix.** `bin/build` makes an AOT cache, in which classes and lambdas are already linked, and leaves machine code out of it. The launcher gives that cache and the thrifty flags to a node whose `QUIRE_CORES` is two or less.
 
 Only the quick compiler is better still, but slows a warm node for good, and the tests would no longer run the compiler that large nodes use. With `nice`, reaching a safepoint took up to 478 ms.
 
-**Cost.** The cache has 116 MB instead of 85, and takes longer to build. `quire --version` took 0.75 s instead of 0.6. A node that shares its cores reaches its full speed later. A warm node's speed wasn't measured.
+**Cost.** The cache adds 116 MB, and a second rehearsal to the build. At first every node and command used it, and `quire --version` took 0.75 s instead of 0.6.
+By [the usual method](../../experiments/what-the-fixes-since-0.2.0-cost.md), it raised the CPU for a message from 23.6, 26.8 and 27.0 µs to 35.2, 35.1 and 33.7.
+The build's profiles were a wrong guess: with `-XX:-AOTReplayTraining`, on a slower machine, it took 46.5, 46.2 and 44.6 µs against 0.2.0's 33.3, 33.9 and 35.5. Whether the cost passes after the first minute wasn't measured.
+So nodes with over two cores, and commands, keep the class archive.
 Another JDK than the build's ignores the cache, as it did the archive.
 
 **Test.** `FaultTest`, unchanged. It fails without the fix only where its cores are slow, so no test shows this at will.
