@@ -420,6 +420,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Producers
 
 - [a-debt-hid-a-hang-up](bugs/producers/a-debt-hid-a-hang-up.md): writes were stored from connections that their clients had closed, and a stop left others unread
+- [a-debt-outlasts-a-short-timeout](bugs/producers/a-debt-outlasts-a-short-timeout.md): open: requests lie unread until the client gives them up
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
 - [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age gives it away, and some late writes too

@@ -12,12 +12,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.quotas.GroupHoldings;
 import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.QuotaMessage;
 import quire.model.metadata.Quota;
+import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
+import quire.model.metadata.Topic;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 
@@ -86,6 +89,25 @@ class ClusterHoldingsTest {
         cluster.runFor(ofSeconds(2));
 
         assertThat(knownAtFirst()).isEqualTo(1000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "They count for three seconds", withExceptions = AssertionError.class)
+    void aDeadNodesGroupsCountUntilAnotherHasLoadedThem() {
+        SimulatedCluster pooled = SimulatedCluster.withNodes(4).pool(1, 1).start();
+        SimulatedNode coordinator = pooled.createPartition(Topic.GROUPS).leader();
+        pooled.administer(new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 10L)));
+        GroupHoldings other = connect(pooled.node((coordinator.id() + 1) % 4));
+        connect(coordinator).add(TENANT, new Held(10, 0, 0));
+        pooled.runFor(ofSeconds(2));
+        if (other.elsewhere(TENANT).groups() != 10) {
+            throw new IllegalStateException("the groups weren't announced");
+        }
+
+        coordinator.kill();
+        pooled.runFor(ofSeconds(10));
+
+        assertThat(other.elsewhere(TENANT).groups()).isEqualTo(10);
     }
 
     @Test
