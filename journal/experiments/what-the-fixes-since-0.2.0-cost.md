@@ -1,5 +1,5 @@
 # What the fixes since 0.2.0 cost
-<!-- index: Measurements | the same p99, and 14 to 41% more CPU in the latest runs, without a bucket -->
+<!-- index: Measurements | the same p99, and 45 to 52% more CPU in the latest runs, without a bucket -->
 
 Three nodes with three cores each carried 100,000 messages of 1 KB a second, over 6,000 partitions, on an idle 32-core AMD EPYC virtual machine. Their data was in memory, and each flush took 250 µs.
 The two builds ran alternately, three times each, for 12 s after 22 s of warming up. CPU is the scheduler's count for the nodes, without their compilers. Every message was verified.
@@ -31,4 +31,12 @@ A third series followed thirty more fixes, and the change to an AOT cache.
 | Their p99 to the consumer, ms | 41.2, 9.0, 11.6 | 11.0, 9.9, 12.2 |
 
 That is 14%, 22% and 41% more CPU. The yardstick was 6 to 16% slower beside the later build. Its engines took 2.0 cores instead of 1.7, and so passed more work to the front end's own threads. Its compilers were still twice as busy,
-so it may not have been warm. [The cache alone costs about that much](../bugs/replication/cold-nodes-fall-behind.md), so nodes like these no longer use it.
+so it may not have been warm. [The thriftier warming up alone costs about that much](../bugs/replication/cold-nodes-fall-behind.md). These nodes get it because `quire cluster up` starts them with `QUIRE_CORES=2`.
+
+A fourth series, with nodes of that kind still:
+
+| | `4ecd9dfd` | `15dab010` |
+|---|---|---|
+| CPU for each message, µs | 24.7, 23.3, 24.6 | 37.5, 34.5, 35.5 |
+| Quiet tenants' p99 to the acknowledgement, ms | 12.7, 8.3, 9.5 | 12.2, 9.6, 10.0 |
+| Their p99 to the consumer, ms | 14.9, 9.6, 10.9 | 15.9, 11.6, 11.3 |

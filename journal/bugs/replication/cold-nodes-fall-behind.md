@@ -28,8 +28,9 @@ Each figure is the hot producer's longest wait in one run of the first three fau
 Only the quick compiler is better still, but slows a warm node for good, and the tests would no longer run the compiler that large nodes use. With `nice`, reaching a safepoint took up to 478 ms.
 
 **Cost.** The cache adds 116 MB, and a second rehearsal to the build. At first every node and command used it, and `quire --version` took 0.75 s instead of 0.6.
-By [the usual method](../../experiments/what-the-fixes-since-0.2.0-cost.md), it raised the CPU for a message from 23.6, 26.8 and 27.0 µs to 35.2, 35.1 and 33.7.
-The build's profiles were a wrong guess: with `-XX:-AOTReplayTraining`, on a slower machine, it took 46.5, 46.2 and 44.6 µs against 0.2.0's 33.3, 33.9 and 35.5. Whether the cost passes after the first minute wasn't measured.
+By [the usual method](../../experiments/what-the-fixes-since-0.2.0-cost.md), the cache and the thrifty flags together raised the CPU for a message from 23.6, 26.8 and 27.0 µs to 35.2, 35.1 and 33.7.
+A trial of `-XX:-AOTReplayTraining` showed nothing, since that method's nodes have `QUIRE_CORES=2`, and didn't get the flag. On a slower machine it gave 46.5, 46.2 and 44.6 µs, against 0.2.0's 33.3, 33.9 and 35.5.
+Which of the two costs this wasn't measured, nor whether it passes after the first minute.
 So nodes with over two cores, and commands, keep the class archive.
 Another JDK than the build's ignores the cache, as it did the archive.
 

@@ -9,5 +9,5 @@ It is a known limit of keeping a batch whole whose message exceeds 8 MiB when it
 Ending before the batch was rejected, since a batch can have more keys than a whole pass.
 
 **How it failed.** In both runs of its test, an offset was out of range after the cleaning. The second run had read it just before. By reading, `KeyScan` then stops with no batch beyond its end,
-which `trims()` takes to mean that the whole open piece was cleaned. Without the patch, a scan can't stop in that way. That explanation wasn't traced, and the test wasn't run without the patch.
+which `trims()` takes to mean that the whole open piece was cleaned. Without the patch, a scan can't stop in that way. That explanation wasn't traced. Without the patch the test passed once, so it shows no loss, but doesn't show this bug either.
 The scan should go on to the next batch, and stop there.
