@@ -1,5 +1,5 @@
 # What the fixes since 0.2.0 cost
-<!-- index: Measurements | the same p99, and 45 to 52% more CPU in the latest runs, without a bucket -->
+<!-- index: Measurements | the same p99 and CPU without a bucket, but 45 to 52% more CPU on new nodes that share their cores -->
 
 Three nodes with three cores each carried 100,000 messages of 1 KB a second, over 6,000 partitions, on an idle 32-core AMD EPYC virtual machine. Their data was in memory, and each flush took 250 µs.
 The two builds ran alternately, three times each, for 12 s after 22 s of warming up. CPU is the scheduler's count for the nodes, without their compilers. Every message was verified.
@@ -40,3 +40,11 @@ A fourth series, with nodes of that kind still:
 | CPU for each message, µs | 24.7, 23.3, 24.6 | 37.5, 34.5, 35.5 |
 | Quiet tenants' p99 to the acknowledgement, ms | 12.7, 8.3, 9.5 | 12.2, 9.6, 10.0 |
 | Their p99 to the consumer, ms | 14.9, 9.6, 10.9 | 15.9, 11.6, 11.3 |
+
+With `QUIRE_CORES=3`, as on nodes that have their own machines, the difference is gone:
+
+| | `4ecd9dfd` | `512d2b98` |
+|---|---|---|
+| CPU for each message, µs | 25.4, 23.2, 23.2 | 23.4, 23.3, 20.9 |
+| Quiet tenants' p99 to the acknowledgement, ms | 29.6, 8.4, 9.3 | 10.6, 8.8, 8.9 |
+| Their p99 to the consumer, ms | 34.0, 9.8, 11.3 | 12.6, 10.2, 10.2 |
