@@ -10,6 +10,6 @@ So a node also reads the bucket's clock from the `Date` of its answers (`StoreCl
 
 Asking other nodes for their time would have needed a message, and fails when they share a wrong source. Trusting only the bucket's clock fails when that is the wrong one.
 
-**Cost.** While the clocks differ, the stated time is early by the difference. 0.2.0's backups have one clock's times, which are corrected only as far as they still lie in the future.
+**Cost.** While the clocks differ, the stated time is early by the difference. 0.2.0's backups have one clock's times, which are [checked against the bucket's](a-restore-took-doubt-for-expiry.md).
 
 **Tests.** `RestorePlanTest.theLatestBackupsOfANodeWhoseClockIsAheadAreRestoredAndTheStatedTimeIsTrue`, and `StoreClockTest`.

@@ -26,7 +26,7 @@ That record is only in memory, so 0.2.0's manifests and those of a restarted lea
 - **A small DeleteRecords near a size limit.** Manifests now give the unsaved bytes of every topic that has such a limit.
 
 **What it can't see.** Backups of cluster version 1 don't say how much a topic held beyond its uploads. A DeleteRecords of what the size limit would have taken within about two uploads leaves the same bytes there as
-that limit does. Refusing both would stop every restore with a busy topic at its limit.
+that limit does. At first both were let through. [Now both are named](a-restore-took-doubt-for-expiry.md).
 
 **Test.** `RestorePlanTest`, whose seeded case mixes deletions, cleanings, moves, restarts and wrong clocks. In 250 seeds nothing was missing unnamed. Without the search, 8 of its 40 seeds fail. One showed that `--as-of` among wrong clocks can fall on both
 sides of a compacted partition's move, which the plan names too.

@@ -17,7 +17,8 @@ public interface Bucket extends ByteRanges {
         return bytes / 64;
     }
 
-    record Listed(String key, long sizeBytes) {}
+    /** @param storedMillis when the store got the object, by its own clock and perhaps in whole seconds. 0 if it doesn't tell. */
+    record Listed(String key, long sizeBytes, long storedMillis) {}
 
     /** One that fails may still take effect, even later. So it may be repeated only with the same bytes. */
     CompletableFuture<Void> put(String key, List<ByteBuffer> parts);

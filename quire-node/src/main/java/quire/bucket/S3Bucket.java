@@ -189,7 +189,11 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .filter(object -> !object.key().endsWith("/"))
                         .limit(MAX_KEYS)
                         .map(object -> new Listed(
-                                object.key().substring(address.prefix().length()), object.size()))
+                                object.key().substring(address.prefix().length()),
+                                object.size(),
+                                object.lastModified() == null
+                                        ? 0
+                                        : object.lastModified().toEpochMilli()))
                         .toList());
     }
 

@@ -112,8 +112,10 @@ class S3BucketTest {
             }
         }
         assertThat(bucket.list("", "").join())
-                .containsExactly(new Bucket.Listed(
-                        written.object().name().key(), written.object().sizeBytes()));
+                .singleElement()
+                .returns(written.object().name().key(), Bucket.Listed::key)
+                .returns((long) written.object().sizeBytes(), Bucket.Listed::sizeBytes)
+                .matches(listed -> Math.abs(System.currentTimeMillis() - listed.storedMillis()) < 3_600_000);
     }
 
     @Test

@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -224,11 +223,37 @@ class RestorePlanTest {
         writeFor(2 * PERIOD_MILLIS, full);
 
         Remains remains = Remains.of(old);
-        assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
-                        .missing())
-                .singleElement()
-                .asString()
-                .startsWith("shop.orders:");
+        List<String> missing = remains.restore(
+                        remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
+                .missing();
+        assertThat(missing).first().asString().startsWith("shop.orders:");
+        // The first version's backups don't show that the other topic was at its limit.
+        assertThat(missing.stream().skip(1))
+                .hasSize(version == 1 ? 1 : 0)
+                .allMatch(line -> line.startsWith("shop.full:") && line.contains("its size limit or a deletion"));
+    }
+
+    @Test
+    void aDeletionInAnIdlePartitionIsNamedThoughABusyOneInItsJournalIsAtTheSizeLimit() {
+        SimulatedCluster old = SimulatedCluster.withNodes(3)
+                .bucket(new BucketSettings(500, PERIOD_MILLIS, 1 << 20, 2 << 10, 1 << 20, 600_000))
+                .start();
+        List<SimulatedPartition> orders = old.createTopic("shop.orders", 2, Map.of("retention.bytes", "30000"));
+        SimulatedPartition idle = orders.getFirst();
+        SimulatedPartition busy = orders.getLast();
+        if (busy.journal() != idle.journal()) {
+            busy.moveTo(idle.journal());
+        }
+        while (idle.history.retainedBytes() < 29_000) {
+            writeFor(100, idle);
+        }
+        writeFor(3 * PERIOD_MILLIS, busy);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        writeFor(PERIOD_MILLIS, busy);
+        deleteRecords(idle, 1);
+        writeFor(2 * PERIOD_MILLIS, busy);
+
+        assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
     }
 
     @Test
@@ -339,9 +364,6 @@ class RestorePlanTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "They don't say how much a topic held beyond its uploads",
-            withExceptions = AssertionError.class)
     void aSmallDeletionJustShortOfTheSizeLimitIsNamedInBackupsOfTheFirstVersion() {
         assertASmallDeletionIsNamed(startAtVersion(1));
     }
@@ -464,6 +486,43 @@ class RestorePlanTest {
 
         assertThat(old.wallMillis() - restored.completeMillis()).isBetween(0L, 2 * PERIOD_MILLIS + 500);
         assertComplete(restored);
+    }
+
+    @Test
+    void theStatedTimeIsTrueLongAfterBackupsWereMadeByClocksThatWereAheadAndUnchecked() {
+        SimulatedCluster old = startAtVersion(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        for (int i = 0; i < 3; i++) {
+            old.node(i).readsBucketsClock = false;
+            old.node(i).clockAheadMillis = 20 * PERIOD_MILLIS;
+        }
+        writeFor(10 * PERIOD_MILLIS + 1500, orders);
+        Remains remains = Remains.of(old);
+        SimulatedCluster fresh = remains.successor(-1);
+        fresh.runFor(ofMillis(25 * PERIOD_MILLIS));
+
+        Remains.Restored restored = remains.restore(fresh, OptionalLong.empty(), false, BackupWorkload::keepingAll);
+
+        assertThat(old.wallMillis() - restored.completeMillis()).isBetween(0L, 2 * PERIOD_MILLIS + 1500);
+        assertComplete(restored);
+    }
+
+    @Test
+    void aDeletionIsNamedThoughAClockThatWasBehindAndUncheckedPutsItBeforeTheStatedTime() {
+        SimulatedCluster old = startAtVersion(1);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        orders.leader().readsBucketsClock = false;
+        orders.leader().clockAheadMillis = -10 * PERIOD_MILLIS;
+        writeFor(15 * PERIOD_MILLIS, orders);
+        deleteRecords(orders, 10);
+        writeFor(4 * PERIOD_MILLIS, orders);
+        Remains remains = Remains.of(old);
+
+        Remains.Restored restored =
+                remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+
+        assertComplete(restored);
+        assertThat(restored.missing()).singleElement().asString().startsWith("shop.orders:");
     }
 
     @Test

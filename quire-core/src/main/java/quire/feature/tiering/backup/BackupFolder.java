@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.model.WatchedFuture;
@@ -51,11 +52,22 @@ public final class BackupFolder {
 
     /** The newest first. */
     public CompletableFuture<List<BackupName>> list() {
-        return listAll(bucket, folder)
-                .thenApply(all -> all.stream()
-                        .flatMap(each ->
-                                BackupName.parse(each.key().substring(folder.length()), each.sizeBytes()).stream())
-                        .toList());
+        return list((_, _) -> {});
+    }
+
+    /** @param storedTimes hears each one's {@link Bucket.Listed#storedMillis} */
+    CompletableFuture<List<BackupName>> list(ObjLongConsumer<BackupName> storedTimes) {
+        return listAll(bucket, folder).thenApply(all -> {
+            List<BackupName> names = new ArrayList<>();
+            for (Bucket.Listed each : all) {
+                BackupName.parse(each.key().substring(folder.length()), each.sizeBytes())
+                        .ifPresent(name -> {
+                            names.add(name);
+                            storedTimes.accept(name, each.storedMillis());
+                        });
+            }
+            return names;
+        });
     }
 
     static CompletableFuture<List<Bucket.Listed>> listAll(Bucket bucket, String folder) {

@@ -53,6 +53,7 @@ final class ManifestDraft {
     private final List<CopyObject> kept = new ArrayList<>();
     private final Manifest manifest;
     private final Map<Long, Removals.Removal> removals = new TreeMap<>();
+    private final List<Removals.Unsaved> unsaved = new ArrayList<>();
     private long tidyAtMillis = Long.MAX_VALUE;
 
     record Missing(PieceKey piece, long from, long to) {}
@@ -137,7 +138,7 @@ final class ManifestDraft {
                 snapshot.doubtMillis,
                 snapshot.removals.equals(Removals.UNKNOWN)
                         ? Removals.UNKNOWN
-                        : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values())));
+                        : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values()), unsaved));
     }
 
     private void add(Listed listed) {
@@ -169,6 +170,9 @@ final class ManifestDraft {
             removals.putIfAbsent(number, new Removals.Removal(number, knownFromMillis, false, 0));
         }
         long unsavedBytes = piece.bytesEver() - saved.bytesEver();
+        if (topic.retentionBytes() >= 0 && unsavedBytes > 0) {
+            unsaved.add(new Removals.Unsaved(piece.id(), unsavedBytes));
+        }
         removals.computeIfPresent(
                 number,
                 (_, last) -> new Removals.Removal(

@@ -1,6 +1,7 @@
 package quire.feature.tiering.backup;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.List;
 import quire.model.PieceIds;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
@@ -59,7 +60,8 @@ final class RemovalLog {
                         .longStream()
                         .mapToObj(number ->
                                 new Removals.Removal(number, times.get(number), isDeleted(number, catalog), 0))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     /** A topic that the catalog lacks may also be one that this node has yet to hear of. */

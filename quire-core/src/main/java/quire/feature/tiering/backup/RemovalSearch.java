@@ -37,7 +37,8 @@ final class RemovalSearch {
         TOPIC_DELETED("the topic was deleted"),
         RECORDS_DELETED("messages that hadn't expired were removed"),
         KEEPS_LESS("its settings were changed to keep less"),
-        COPY_MISSED("a partition was cleaned and moved");
+        COPY_MISSED("a partition was cleaned and moved"),
+        SIZE_UNKNOWN("the backups don't show whether its size limit or a deletion removed messages");
 
         final String text;
 
@@ -49,10 +50,10 @@ final class RemovalSearch {
     /**
      * A partition's latest piece, by which a restore goes.
      *
-     * @param bytes all that the partition held
-     * @param isSizeKnown whether that includes what wasn't saved
+     * @param leastBytes that the partition held, with what wasn't saved
+     * @param mostBytes {@code Long.MAX_VALUE} if the backup doesn't tell
      */
-    private record Latest(Piece piece, long startOffset, long bytesEver, long bytes, boolean isSizeKnown) {}
+    private record Latest(Piece piece, long startOffset, long leastBytes, long mostBytes) {}
 
     private final SavedTopics topics;
     private final SavedObjects objects;
@@ -86,16 +87,23 @@ final class RemovalSearch {
         unlistedMillis = Math.max(
                 unlistedMillis,
                 removals.equals(Removals.UNKNOWN) ? name.wallMillis() : originMillis + removals.knownFromMillis());
-        Map<Long, Long> unsavedBytes = new HashMap<>();
+        Map<Long, Long> unsavedOfPieces = new HashMap<>();
+        removals.unsaved().forEach(unsaved -> unsavedOfPieces.put(unsaved.pieceId(), unsaved.bytes()));
+        Map<Long, Long> unsavedOfTopics = new HashMap<>();
         for (Removals.Removal removal : removals.latest()) {
-            unsavedBytes.put(removal.topicNumber(), removal.unsavedBytes());
+            unsavedOfTopics.put(removal.topicNumber(), removal.unsavedBytes());
             (removal.isTopicDeleted() ? deletedMillis : removedMillis)
                     .merge(removal.topicNumber(), originMillis + removal.timeMillis(), Math::max);
         }
-        restored.contents().pieces().forEach(saved -> add(saved, unsavedBytes.get(Topic.numberOf(saved.id()))));
+        restored.contents()
+                .pieces()
+                .forEach(saved -> add(
+                        saved,
+                        unsavedOfPieces.getOrDefault(saved.id(), 0L),
+                        unsavedOfTopics.get(Topic.numberOf(saved.id()))));
     }
 
-    private void add(SavedPiece saved, @Nullable Long unsavedBytes) {
+    private void add(SavedPiece saved, long leastUnsavedBytes, @Nullable Long mostUnsavedBytes) {
         Piece piece = saved.piece();
         SealedPiece own = saved.extent();
         if (topics.atLast(Topic.numberOf(saved.id())) == null) {
@@ -109,10 +117,11 @@ final class RemovalSearch {
             long start = piece.gaps()
                     .skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own)
                             .startOffset());
-            long bytes = own.retainedBytes() + piece.bytesInHistory() + Objects.requireNonNullElse(unsavedBytes, 0L);
+            long bytes = own.retainedBytes() + piece.bytesInHistory();
+            long mostBytes = mostUnsavedBytes == null || piece.sealed() ? Long.MAX_VALUE : bytes + mostUnsavedBytes;
             partitions.merge(
                     PieceIds.partitionOf(saved.id()),
-                    new Latest(piece, start, saved.bytesEver(), bytes, unsavedBytes != null && !piece.sealed()),
+                    new Latest(piece, start, bytes + leastUnsavedBytes, mostBytes),
                     (one, other) -> one.piece.number() > other.piece.number() ? one : other);
         }
     }
@@ -160,22 +169,21 @@ final class RemovalSearch {
             }
             long from = isNew ? 0 : saved.extent().startOffset();
             long to = restoredStart(saved, latest);
-            if (from < to
-                    && !isAtSizeLimit(
-                            latest, kept, saved, isNew || earlier.name().equals(first))) {
+            if (from < to && latest.leastBytes < kept.bytes()) {
+                Cause cause = mayBeAtSizeLimit(latest, kept) ? Cause.SIZE_UNKNOWN : Cause.RECORDS_DELETED;
                 long expiredMillis = nowMillis - kept.millis();
                 boolean wereUnsaved =
                         to > saved.extent().endOffset() || from < saved.extent().startOffset();
                 if (wereUnsaved
                         ? firstCompleteMillis > expiredMillis
                         : saved.extent().oldestMillis() > expiredMillis) {
-                    note(number, Cause.RECORDS_DELETED);
+                    note(number, cause);
                 } else {
                     doubts.put(keyOf(saved), span -> {
                         if (span.endOffset() > from
                                 && span.baseOffset() < to
                                 && (span.endOffset() <= to ? span.lastMillis() : span.firstMillis()) > expiredMillis) {
-                            note(number, Cause.RECORDS_DELETED);
+                            note(number, cause);
                         }
                     });
                 }
@@ -189,14 +197,9 @@ final class RemovalSearch {
                         extent -> doubts.getOrDefault(extent.piece(), _ -> {}).accept(extent.span()));
     }
 
-    /** If the unsaved bytes aren't known, they are taken as twice the growth since the earliest manifest, which spans an upload. */
-    private static boolean isAtSizeLimit(Latest latest, Kept kept, SavedPiece earlier, boolean isEarliest) {
-        if (kept.bytes() == Long.MAX_VALUE || kept.compacts() || latest.isSizeKnown) {
-            return latest.bytes >= kept.bytes();
-        }
-        long grownBytes =
-                latest.bytesEver - (latest.piece.number() == earlier.piece().number() ? earlier.bytesEver() : 0);
-        return !isEarliest || latest.bytes + 2 * grownBytes >= kept.bytes();
+    /** A compacted piece is saved whole. */
+    private static boolean mayBeAtSizeLimit(Latest latest, Kept kept) {
+        return kept.bytes() < Long.MAX_VALUE && !kept.compacts() && latest.mostBytes >= kept.bytes();
     }
 
     /** Whether the restored cluster would itself remove some of the piece, which the earlier settings kept. */

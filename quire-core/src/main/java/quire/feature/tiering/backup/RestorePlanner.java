@@ -41,7 +41,7 @@ final class RestorePlanner {
     private final OperatorErrand errand;
     private final Bucket place;
     private final long clusterId;
-    private final long beganMillis;
+    private final BackupClocks clocks;
     private final OptionalLong asOfMillis;
     private final BackupFolder catalogFolder;
 
@@ -62,9 +62,6 @@ final class RestorePlanner {
     private final List<String> unsaved = new ArrayList<>();
     private long completeMillis;
 
-    /** How far even the least advanced of the backups' clocks is ahead of this node's. */
-    private long commonAheadMillis = Long.MAX_VALUE;
-
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
     static RestorePlan plan(
             BucketService bucket, OperatorErrand errand, Bucket place, long clusterId, OptionalLong asOfMillis) {
@@ -77,10 +74,10 @@ final class RestorePlanner {
         this.errand = errand;
         this.place = place;
         this.clusterId = clusterId;
-        this.beganMillis = bucket.latestWallMillis();
+        this.clocks = new BackupClocks(bucket.latestWallMillis());
         this.asOfMillis = asOfMillis;
         this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
-        List<BackupName> listed = errand.await(catalogFolder.list());
+        List<BackupName> listed = errand.await(catalogFolder.list(clocks::onListed));
         Found<SavedCatalog> chosen = errand.await(catalogFolder.readFirst(eligible(listed), SavedCatalog::read))
                 .orElseThrow(() -> new StepFailedException("the prefix " + lackOf(listed)));
         this.catalogs = from(chosen.name(), listed);
@@ -165,7 +162,7 @@ final class RestorePlanner {
     private CompletableFuture<List<BackupName>> backupsOf(int journal) {
         long leastEpoch = journal < olderJournals ? 0 : catalogs.getFirst().epoch();
         return folderOf(journal)
-                .list()
+                .list(clocks::onListed)
                 .thenApply(names -> names.stream()
                         .filter(name -> name.epoch() >= leastEpoch)
                         .toList());
@@ -199,7 +196,7 @@ final class RestorePlanner {
     /** Up to the one that was the newest at that time. */
     private List<BackupName> sinceStatedTime(List<BackupName> names) {
         long later = names.stream()
-                .takeWhile(name -> name.wallMillis() > statedMillis())
+                .takeWhile(name -> clocks.mayBeAfter(name, statedMillis()))
                 .count();
         return names.stream().limit(later + 1).toList();
     }
@@ -215,22 +212,15 @@ final class RestorePlanner {
     }
 
     private long completeMillisOf(Found<SavedCatalog> saved) {
-        return corrected(
+        return clocks.corrected(
                 saved.name().wallMillis() - saved.contents().doubtMillis(),
                 saved.name(),
                 saved.contents().doubtMillis());
     }
 
-    /** A backup that seems to be from the future had a clock that was at least so far ahead. */
-    private long corrected(long millis, BackupName name, long doubtMillis) {
-        long aheadMillis = Math.max(0, name.wallMillis() - doubtMillis - beganMillis);
-        commonAheadMillis = Math.min(commonAheadMillis, aheadMillis);
-        return millis - aheadMillis;
-    }
-
     /** By the backups' own clocks, to compare with their other times. */
     private long statedMillis() {
-        return completeMillis + commonAheadMillis;
+        return clocks.byTheirClocks(completeMillis);
     }
 
     /** A journal that is younger than the catalog's backup may have the only copy of a compacted partition. It comes back as a quiet one. */
@@ -269,7 +259,7 @@ final class RestorePlanner {
         removals.add(chosen);
         if (manifest.completeMillis() > 0) {
             completeMillis = Math.min(
-                    completeMillis, corrected(manifest.completeMillis(), chosen.name(), manifest.doubtMillis()));
+                    completeMillis, clocks.corrected(manifest.completeMillis(), chosen.name(), manifest.doubtMillis()));
         } else {
             addUnsaved(journal, "has no backup from after its first uploads");
         }

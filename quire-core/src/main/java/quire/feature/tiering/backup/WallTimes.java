@@ -13,7 +13,7 @@ import java.util.TreeMap;
  */
 record WallTimes(NavigableMap<Long, Long> readings) {
     /** S3 refuses the requests of a node whose clock is further out. */
-    private static final long MAX_DOUBT_MILLIS = 15 * 60_000;
+    static final long MAX_DOUBT_MILLIS = 15 * 60_000;
 
     static final WallTimes NONE = new WallTimes(Collections.emptyNavigableMap());
 

@@ -90,7 +90,7 @@ public class BackupFormatFuzzTest {
                 List.of(new Manifest.CopyObject(9, extents)),
                 List.of(entry),
                 3,
-                new Removals(1, List.of(new Removals.Removal(1, 8, false, 70))));
+                new Removals(1, List.of(new Removals.Removal(1, 8, false, 70)), List.of(new Removals.Unsaved(1, 70))));
         var catalog = new SavedCatalog(
                 List.of(new JournalRow(
                         0, 1, 3, 0, List.of(0), List.of(new Member(0, 4, 1)), JournalRow.NOBODY, 0, JournalKind.QUIET)),
