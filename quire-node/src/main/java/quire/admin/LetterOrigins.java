@@ -34,7 +34,7 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
     /** More than any name has. */
     private static final int MAX_TEXT_BYTES = 2048;
 
-    /** @param partition as this login names it */
+    /** @param partition by its full name, or as this login names it if that is unknown */
     record Origin(TopicPartition partition, boolean wasAborted) {}
 
     /** Empty unless the present record is one of the group's letters. */
@@ -46,13 +46,13 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
         if (!topic.matches("[\\w.-]{1,400}") || !partition.matches("\\d{1,9}")) {
             return Optional.empty();
         }
-        return ownNameOf(topic, namedGroup, headers.containsKey(DeadLetterHeaders.TENANT))
+        return fullNameOf(topic, namedGroup, headers.containsKey(DeadLetterHeaders.TENANT))
                 .map(name -> new Origin(
                         new TopicPartition(name, Integer.parseInt(partition)),
                         headers.containsKey(DeadLetterHeaders.ABORTED)));
     }
 
-    private Optional<String> ownNameOf(String topic, String namedGroup, boolean isMarkedShort) {
+    private Optional<String> fullNameOf(String topic, String namedGroup, boolean isMarkedShort) {
         if (fullGroup == null) {
             if (namedGroup.endsWith("." + group) || group.endsWith("." + namedGroup)) {
                 throw new UnsupportedVersionException(
@@ -61,11 +61,23 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
             }
             return Optional.of(topic).filter(_ -> namedGroup.equals(group));
         }
-        Namespace shortNames = Namespace.shortNamesOf(Topic.tenantOf(fullGroup));
-        Namespace letters = isMarkedShort || !shortNames.contains(namedGroup) ? shortNames : Namespace.FULL;
-        Namespace own = fullGroup.equals(group) ? Namespace.FULL : shortNames;
-        return Optional.of(own.toShort(letters.toFull(topic)))
+        Namespace letters = isMarkedShort ? shortNames() : likelyStyleOf(namedGroup);
+        return Optional.of(letters.toFull(topic))
                 .filter(_ -> letters.toFull(namedGroup).equals(fullGroup));
+    }
+
+    /** Takes this login's names to those of origins, and back. */
+    Namespace ownNames() {
+        return group.equals(fullGroup) ? Namespace.FULL : shortNames();
+    }
+
+    /** For a name that was stored without its style. */
+    Namespace likelyStyleOf(String name) {
+        return shortNames().contains(name) ? Namespace.FULL : shortNames();
+    }
+
+    private Namespace shortNames() {
+        return fullGroup == null ? Namespace.FULL : Namespace.shortNamesOf(Topic.tenantOf(fullGroup));
     }
 
     private static Map<String, String> postmarkOf(StoredRecords letter) {

@@ -33,6 +33,7 @@ import quire.feature.queues.delivery.QueueSettings;
 import quire.http.ApiException;
 import quire.kafka.batch.MessageCopies;
 import quire.kafka.batch.StoredRecords;
+import quire.kafka.names.Namespace;
 
 /**
  * Writes a share group's dead letters to the partitions that they came from, each once. It goes in steps:
@@ -111,12 +112,7 @@ public final class Redrive {
 
     /** It stops at the present ends, or messages that die again would go round for ever. */
     public Result run(Admin admin, ClientFactory clients) throws InterruptedException {
-        for (QueueReport.OfPartition queue :
-                QueueReport.fetch(admin, clients, group).partitions()) {
-            queues.add(new TopicPartition(queue.topic(), queue.partition()));
-            knownTopics.add(queue.topic());
-        }
-        targets.addAll(queues);
+        QueueReport report = QueueReport.fetch(admin, clients, group);
         String topic = deadLetterTopic(admin, group);
         if (topic.isEmpty()) {
             throw new ApiException(
@@ -128,6 +124,12 @@ public final class Redrive {
         try (var calls = new GroupCalls(admin, clients)) {
             origins = new LetterOrigins(group, calls.fullName(group).orElse(null));
         }
+        Namespace ownNames = origins.ownNames();
+        for (QueueReport.OfPartition queue : report.partitions()) {
+            queues.add(new TopicPartition(ownNames.toFull(queue.topic()), queue.partition()));
+            knownTopics.add(ownNames.toFull(queue.topic()));
+        }
+        targets.addAll(queues);
         Uuid topicId = TopicDetails.describe(admin, topic).topicId();
         boolean isFinished = true;
         try (var reader = new TopicReader(admin, clients, topic, limits);
@@ -141,10 +143,10 @@ public final class Redrive {
             for (var end : ends.entrySet()) {
                 TopicPartition partition = end.getKey();
                 long start = starts.getOrDefault(partition, 0L);
-                var place = new RedrivePlace(topicId, savedPlace(admin, partition), start);
+                var place = new RedrivePlace(topicId, savedPlace(admin, partition), start, origins);
                 isFinished &= new Pass(partition, place, new FetchedLetters(reader, partition), origins, ledger, sender)
                         .run(start, end.getValue());
-                awaitedTopics.addAll(place.awaitedTopics(queues, knownTopics));
+                place.awaitedTopics(queues, knownTopics).forEach(name -> awaitedTopics.add(ownNames.toShort(name)));
             }
         } catch (KafkaException e) {
             throw withProgress(Answers.causeOf(e));
@@ -307,7 +309,8 @@ public final class Redrive {
                 }
                 place.pass(from, step.to(), held, knownTopics);
                 place.step = null;
-                abandonedTopics.addAll(place.shrink(queues, knownTopics));
+                place.shrink(queues, knownTopics)
+                        .forEach(name -> abandonedTopics.add(origins.ownNames().toShort(name)));
             } finally {
                 save();
             }
@@ -315,10 +318,11 @@ public final class Redrive {
 
         /** If the partition refuses these very messages, later steps are smaller, until the one that it won't take is found. */
         private boolean tryWrite(TopicPartition origin, SortedSet<Long> offsets, RedrivePlace.Step step, long from) {
+            var named = new TopicPartition(origins.ownNames().toShort(origin.topic()), origin.partition());
             try {
                 CompressionType codec = letters.codecAt(offsets.first());
                 Function<Compression, Long> send =
-                        compression -> sender.send(origin, letters.copy(offsets, compression, step.producerId()));
+                        compression -> sender.send(named, letters.copy(offsets, compression, step.producerId()));
                 var _ = offsets.size() == 1
                         ? MessageCopies.fitting(codec, send)
                         : send.apply(Compression.of(codec).build());
@@ -330,7 +334,7 @@ public final class Redrive {
                     targets.remove(origin);
                     maxStepBytes = MAX_STEP_BYTES;
                     refusals.add("%s refuses the letter at offset %d of %s. %s"
-                            .formatted(origin, offsets.first(), partition, e.getMessage()));
+                            .formatted(named, offsets.first(), partition, e.getMessage()));
                 }
                 return false;
             } catch (OutOfOrderSequenceException e) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * ahead of it, and the step that may be half done. It is kept as a committed offset, with the rest in its metadata:
  *
  * <pre>
- * redrive TOPIC-ID [step=PRODUCER,FROM,TO] [TOPIC: PARTITION=OFFSET ...]...
+ * redrive TOPIC-ID [step=PRODUCER,FROM,TO] [full] [TOPIC: PARTITION=OFFSET ...]...
  * </pre>
+ *
+ * <p>Logins of both styles share it, so its names are full ones, and say so. Only a coordinator of 0.2.0 doesn't tell what those are.
  */
 final class RedrivePlace {
     /** In place of a partition. */
@@ -29,6 +32,8 @@ final class RedrivePlace {
 
     /** A commit's metadata may have 4,096, and a step needs some. */
     private static final int MAX_CHARACTERS = 3800;
+
+    private static final String FULL_NAMES = " full ";
 
     private static final Pattern PART =
             Pattern.compile(" (?:step=(\\d{1,19}),(\\d{1,19}),(\\d{1,19})|([\\w.-]+):|(-?\\d{1,9})=(\\d{1,19}))");
@@ -40,11 +45,13 @@ final class RedrivePlace {
     Step step;
 
     private final String label;
+    private final LetterOrigins origins;
     private final NavigableMap<TopicPartition, Long> exceptions = new TreeMap<>(Offsets.ORDER);
     private long offset;
 
     /** @param saved an offset that something else has committed counts, without exceptions */
-    RedrivePlace(Uuid topicId, @Nullable OffsetAndMetadata saved, long startOffset) {
+    RedrivePlace(Uuid topicId, @Nullable OffsetAndMetadata saved, long startOffset, LetterOrigins origins) {
+        this.origins = origins;
         label = "redrive " + topicId;
         if (saved != null && saved.metadata().startsWith(label)) {
             offset = saved.offset();
@@ -56,13 +63,19 @@ final class RedrivePlace {
     }
 
     private void parse(String text) {
+        boolean hasFullNames = text.contains(FULL_NAMES);
+        if (hasFullNames && origins.fullGroup() == null) {
+            throw new UnsupportedVersionException(
+                    "kept letters can't be found until the group's coordinator is upgraded");
+        }
         String topic = "";
         for (Matcher part = PART.matcher(text); part.find(); ) {
             if (part.group(1) != null) {
                 step = new Step(
                         Long.parseLong(part.group(1)), Long.parseLong(part.group(2)), Long.parseLong(part.group(3)));
             } else if (part.group(4) != null) {
-                topic = part.group(4);
+                String name = part.group(4);
+                topic = hasFullNames ? name : origins.likelyStyleOf(name).toFull(name);
             } else {
                 exceptions.put(
                         new TopicPartition(topic, Integer.parseInt(part.group(5))), Long.parseLong(part.group(6)));
@@ -74,6 +87,9 @@ final class RedrivePlace {
         var text = new StringBuilder(label);
         if (step != null) {
             text.append(" step=" + step.producerId() + "," + step.from() + "," + step.to());
+        }
+        if (!exceptions.isEmpty() && origins.fullGroup() != null) {
+            text.append(FULL_NAMES.stripTrailing());
         }
         String topic = "";
         for (var each : exceptions.entrySet()) {

@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -124,6 +125,30 @@ class RedriveTest extends TenantWithQueues {
 
         assertThat(valuesIn("own")).containsExactly("full", "short");
         assertThat(valuesIn("gone")).containsExactly("kept");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"handed-up, later, true", "handed-down, sooner, false", "lookalike, acme.own, true"})
+    void tenantAndOperatorGoOnFromEachOthersKeptLetters(String name, String missing, boolean isTenantFirst)
+            throws Exception {
+        createQueueWithLetters(name);
+        Callable<String> tenant = () -> quire("redrive " + name);
+        Callable<String> operator =
+                () -> security.quire("queue", "redrive", "acme." + name).checked();
+        Callable<String> first = isTenantFirst ? tenant : operator;
+        Callable<String> second = isTenantFirst ? operator : tenant;
+        producer.send(letter(name, name, missing, "kept")).get();
+        assertThat(first.call()).contains("Redrove 0 ", missing + " are kept");
+        createQueue(missing);
+        admin.alterShareGroupOffsets(name, Map.of(new TopicPartition(missing, 0), 0L))
+                .all()
+                .get();
+        producer.send(letter(name, name, missing, "newer")).get();
+
+        assertThat(second.call()).contains("Redrove 2 ").doesNotContain("kept");
+        assertThat(first.call()).contains("Redrove 0 ");
+
+        assertThat(valuesIn(missing)).containsExactly("kept", "newer");
     }
 
     @Test
