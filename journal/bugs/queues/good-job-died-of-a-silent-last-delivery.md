@@ -30,7 +30,19 @@ That takes an idle worker that stops within the instant of a last delivery. With
 | Don't count a clean close | A job that throws out of a try-with-resources closes cleanly too, so it would never die |
 | Lend an empty offset beside the job. Java should acknowledge that as a gap only if the application polled, so its close would show whether it saw the job | Not tried, and the best lead. It would help only Java's clean closes, and a commit callback might report an offset that no message has |
 
-**Cost.** One round of messages to the other leaders for each such delivery, and that worker fetches nothing ahead meanwhile. A job that is released until its last delivery, and then ends in silence, comes once more than its limit.
+**A third look** gave a proper close spare deliveries. The second look had missed that a client does say one thing more: it ends its session with a final epoch, which a crashed one doesn't.
+A job that throws closes its worker in the same way, but it does so every time, whereas an idle worker's close meets a last delivery by chance. So such a close counts, but kills only three deliveries after the limit.
+A good job now needs four such coincidences in a row, each with an isolated worker. A release, a crash or an expired lock on a spare delivery kills at once.
+
+| option | verdict |
+|---|---|
+| Count the pardons in the leader's memory | A queue without workers is dropped from memory, so a lone worker's poison job would never die |
+| Let the count of deliveries pass the limit | **Chosen.** It is stored already, every release reads it as a limit that was lowered, and workers and dead letters see the true number |
+| Spare deliveries after crashes and expired locks too | Not done. Those are failures of a worker, which the limit is there to count, and each costs a process or a whole lock |
+
+An idle worker that crashes or stops polling at that instant, and a limit of 1, still kill. `idleWorkerThatCrashes…` is expected to fail.
+
+**Cost.** A job that closes each of its workers comes three times more than its limit. One round of messages to the other leaders for each such delivery, and that worker fetches nothing ahead meanwhile. A job that is released until its last delivery, and then ends in silence, comes once more than its limit.
 Three kinds of message, from cluster version 2.
 
-**Tests.** `LastDeliveryTest`.
+**Tests.** `LastDeliveryTest`, and `QueuesTest.jobOutlivesWorkersThatClose…` with Java's client.

@@ -92,7 +92,7 @@ final class ActiveQueue {
         verdicts.forget(worker);
         line.remove(worker);
         worker.queues.remove(route.partitionId());
-        deliveries.releaseAllOf(worker, led.nowMillis());
+        deliveries.releaseAllOf(worker, worker.isClosing, led.nowMillis());
         stir();
     }
 

@@ -26,6 +26,8 @@ public final class QueueWorker {
 
     boolean hasLeft;
 
+    volatile boolean isClosing;
+
     public QueueWorker(String group, String memberId) {
         this.group = group;
         this.id = idOf(group, memberId);
@@ -34,6 +36,11 @@ public final class QueueWorker {
     /** The same on every node. A string, since a hash table stays quick under keys that were chosen to collide only if it can sort them. */
     public static String idOf(String group, String memberId) {
         return group.length() + ":" + group + memberId;
+    }
+
+    /** Its client has asked to end the session. Any thread may call it, before the worker leaves. */
+    public void markAsClosing() {
+        isClosing = true;
     }
 
     @Nullable

@@ -139,16 +139,69 @@ class LastDeliveryTest extends QueueStory {
     }
 
     @Test
+    void idleWorkerThatClosesAsALastDeliveryArrivesKillsNothing() {
+        reconnect();
+        assertThat(take(worker, 9)).containsExactly("0#2");
+
+        closeAndReconnect();
+
+        assertThat(dropped()).isZero();
+        assertThat(take(worker, 9)).containsExactly("0#3");
+    }
+
+    @Test
+    void messageThatClosesEveryWorkerDiesThreeDeliveriesAfterItsLimit() {
+        for (int delivery = 2; delivery <= 5; delivery++) {
+            closeAndReconnect();
+            assertThat(take(worker, 9)).containsExactly("0#" + delivery);
+        }
+
+        closeAndReconnect();
+
+        assertThat(dropped()).isOne();
+    }
+
+    @Test
+    void messageThatIsReleasedOnASpareDeliveryDies() {
+        reconnect();
+        take(worker, 9);
+        closeAndReconnect();
+        take(worker, 9);
+
+        say(0, 1, Acknowledgement.Type.RELEASE);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(dropped()).isOne();
+    }
+
+    @Test
+    void limitOfOneAllowsNoSpareDelivery() {
+        configure(QueueSettings.MAX_DELIVERIES, "1");
+        say(0, 1, Acknowledgement.Type.ACCEPT);
+        jobs.fill(1);
+        assertThat(take(worker, 1)).containsExactly("3#1");
+
+        closeAndReconnect();
+
+        assertThat(dropped()).isOne();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "It sends just what a worker does that the message has ended",
             withExceptions = AssertionError.class)
-    void idleWorkerThatClosesAsALastDeliveryArrivesKillsNothing() {
+    void idleWorkerThatCrashesAsALastDeliveryArrivesKillsNothing() {
         reconnect();
         take(worker, 9);
 
         reconnect();
 
         assertThat(dropped()).isZero();
+    }
+
+    private void closeAndReconnect() {
+        worker.markAsClosing();
+        reconnect();
     }
 
     private void reconnect() {

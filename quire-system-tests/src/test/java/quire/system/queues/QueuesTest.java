@@ -102,6 +102,23 @@ class QueuesTest extends TenantWithQueues {
     }
 
     @Test
+    void jobOutlivesWorkersThatCloseOnItsLastDeliveryButOnlyThree() throws Exception {
+        createQueue("closing", "share.delivery.count.limit", "2", "share.redelivery.backoff.ms", "0");
+        send("closing", List.of("job"));
+
+        for (int delivery = 1; delivery <= 5; delivery++) {
+            try (var worker = StockWorkers.subscribe(settings("closing"), "closing")) {
+                assertThat(takeOne(worker).deliveryCount()).hasValue((short) delivery);
+            }
+        }
+
+        Await.until(
+                "the job has died",
+                PATIENCE,
+                () -> offsetsOf("closing").values().iterator().next().startOffset() == 1);
+    }
+
+    @Test
     void delayedMessageWaitsForItsTimestampAndHoldsUpNoOther() throws Exception {
         createQueue("reminders", "share.delayed.delivery.enable", "true");
         long dueMillis = System.currentTimeMillis() + 4000;

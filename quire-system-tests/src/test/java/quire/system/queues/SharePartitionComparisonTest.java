@@ -82,7 +82,7 @@ class SharePartitionComparisonTest {
                     acknowledge(worker);
                 } else {
                     kafkas.leave(worker);
-                    quires.releaseAllOf(worker, 0);
+                    quires.releaseAllOf(worker, false, 0);
                     holders.values().removeIf(worker::equals);
                 }
                 quires.dying().bury(0, endOffset, Fate.DROPPED);

@@ -33,12 +33,6 @@ public final class Deliveries {
 
     public static final long NEVER = Long.MAX_VALUE;
 
-    private enum Failure {
-        RELEASED,
-        EXPIRED,
-        LEFT
-    }
-
     private final PendingChanges changes;
     private final Backlog usual = new Backlog();
     private final Backlog suspects = new Backlog();
@@ -260,26 +254,7 @@ public final class Deliveries {
     }
 
     private void retry(OffsetMap.Run<Lock> run, Failure failure, long nowMillis) {
-        int deliveries = run.value().deliveries();
-        boolean isSilent = failure != Failure.RELEASED;
-        boolean counts = !(isSilent && isLastAfter(deliveries - 1))
-                || run.value().lease().isIsolated();
-        long backoffMillis =
-                settings.backoffMillisAfter(deliveries, failure == Failure.LEFT, run.from() + 31 * nowMillis);
-        long dueMillis =
-                backoffMillis == 0 && deliveries < QueueSettings.USUAL_DELIVERIES ? 0 : nowMillis + backoffMillis;
-        change(
-                counts && settings.isLast(deliveries)
-                        ? new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0)
-                        : new Range(
-                                run.from(), run.to(), Fate.AVAILABLE, counts ? deliveries : deliveries - 1, dueMillis),
-                isSilent,
-                nowMillis);
-    }
-
-    /** A group whose limit is one wants no message twice, whatever became of it. */
-    private boolean isLastAfter(int deliveries) {
-        return deliveries > 0 && settings.isLast(deliveries + 1);
+        change(failure.outcomeOf(run, settings, nowMillis), failure.isSilent(), nowMillis);
     }
 
     /** The part of a lease from an offset on didn't get into its reply, so it hasn't been delivered. */
@@ -293,7 +268,7 @@ public final class Deliveries {
     }
 
     private Backlog backlogAfter(int deliveries, boolean wasSilent) {
-        if (wasSilent && isLastAfter(deliveries)) {
+        if (wasSilent && settings.isLastAfter(deliveries)) {
             return suspects;
         }
         return deliveries < QueueSettings.USUAL_DELIVERIES ? usual : failing.backlog;
@@ -320,12 +295,16 @@ public final class Deliveries {
         return locked.isAnyHeldBy(worker);
     }
 
-    /** The worker has gone. Others get its messages at once, unless they keep failing. */
-    public void releaseAllOf(Object worker, long nowMillis) {
+    /**
+     * The worker has gone. Others get its messages at once, unless they keep failing.
+     *
+     * @param hasClosed whether it ended its session properly
+     */
+    public void releaseAllOf(Object worker, boolean hasClosed, long nowMillis) {
         for (OffsetMap.Run<Lock> run : locked.removeAllOf(worker)) {
             run.value().lease().revoke();
             if (run.value().lease().wasSent()) {
-                retry(run, Failure.LEFT, nowMillis);
+                retry(run, hasClosed ? Failure.CLOSED : Failure.LOST, nowMillis);
             } else {
                 undo(run);
             }

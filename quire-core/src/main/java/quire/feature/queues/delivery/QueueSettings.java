@@ -70,6 +70,11 @@ public record QueueSettings(
         return maxDeliveries != UNLIMITED && delivery >= maxDeliveries;
     }
 
+    /** Whether the next delivery is both a repeat and the last. A group whose limit is one wants no message twice, whatever became of it. */
+    boolean isLastAfter(int deliveries) {
+        return deliveries > 0 && isLast(deliveries + 1);
+    }
+
     /** Whether that delivery has a reply to itself, so that a message which kills its workers takes no other with it. */
     boolean goesAlone(int delivery) {
         return delivery > 1 && delivery >= Math.min(maxDeliveries, USUAL_DELIVERIES);

@@ -35,7 +35,7 @@ class DeliveriesTest {
         Deliveries queue = queueWith(new Range(0, 3, Fate.AVAILABLE, 3, 0));
         lend(queue, 3);
 
-        queue.releaseAllOf(this, 1000);
+        queue.releaseAllOf(this, false, 1000);
 
         assertThat(queue.takeUpdate(1).changes())
                 .map(Range::dueMillis)

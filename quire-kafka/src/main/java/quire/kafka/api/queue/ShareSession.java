@@ -59,7 +59,11 @@ final class ShareSession {
             expectedEpoch = ShareRequestMetadata.nextEpoch(epoch);
             return true;
         }
-        return epoch == ShareRequestMetadata.FINAL_EPOCH;
+        boolean isFinal = epoch == ShareRequestMetadata.FINAL_EPOCH;
+        if (isFinal) {
+            worker.markAsClosing();
+        }
+        return isFinal;
     }
 
     /** Whether its last reply refused a partition. */
