@@ -1,13 +1,21 @@
-# A pass that ends within an indivisible batch stops all cleaning
-<!-- index: Storage | Not fixed: taking the whole batch made messages unreadable -->
+# A pass that ended within an indivisible batch stopped all cleaning
+<!-- index: Storage | The pass takes that batch whole, and leaves its remaining keys to the next -->
 
-It is a known limit of keeping a batch whole whose message exceeds 8 MiB when it is compressed anew.
+It was a known limit of keeping a batch whole whose message exceeds 8 MiB when it is compressed anew. The partition kept all its messages, and its leader logged why.
 
-**Cause.** A pass ends at the first key that it has no room for, even within a batch. Such a batch can't be divided there, so the pass fails, and each later one fails at the same key.
+**Cause.** A pass ended at the first key that it had no room for, even within a batch. If the large message came before that key, the pass failed. If it came after, every later pass failed, since the whole batch would have overlapped the copy.
 
-**The attempt** is [a patch](a-pass-ends-within-an-indivisible-batch.patch). **Don't apply it as it is.** It ends the pass after such a batch, and counts the keys that had no room as leftovers.
-Ending before the batch was rejected, since a batch can have more keys than a whole pass.
+**Fix.** A pass that runs out of room within a batch that has a message of over 7 MiB ends after that batch. The keys that had no room are leftovers, which the next pass reads again.
 
-**How it failed.** In both runs of its test, an offset was out of range after the cleaning. The second run had read it just before. By reading, `KeyScan` then stops with no batch beyond its end,
-which `trims()` takes to mean that the whole open piece was cleaned. Without the patch, a scan can't stop in that way. That explanation wasn't traced. Without the patch the test passed once, so it shows no loss, but doesn't show this bug either.
-The scan should go on to the next batch, and stop there.
+| option | verdict |
+|---|---|
+| End before the batch | A batch can have more keys than a whole pass |
+| Always end at a batch's end | It would give every large partition leftovers, and cluster version 1 would still need the other way |
+| Do so only where the batch may be indivisible | **Chosen** |
+
+**Wrong turns.** The first patch made messages unreadable. Its scan stopped with no batch beyond its end, which `KeyScan.trims` takes to mean that the whole open piece was cleaned. The scan now goes on to the next batch, and stops there.
+The first test passed without any fix: the only message before the large one was removed in the second pass, so nothing overlapped. In the second, the producer closed the batch just after the large message, since tiny batches had taught it to expect growth.
+
+**Left.** Like all leftovers, it needs cluster version 2. A partition whose copy already ends within such a batch stays uncleaned until the large message, or all of that batch before the copy's end, has been superseded.
+
+**Test.** `CompactedTopicsTest.aPassThatRunsOutOfRoomForKeys…`, with the overflow at the large message and after it. Both cases failed without the fix.

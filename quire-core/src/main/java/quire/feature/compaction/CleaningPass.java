@@ -169,7 +169,8 @@ final class CleaningPass {
     }
 
     private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {
-        var scan = new KeyScan(before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest);
+        var scan = new KeyScan(
+                before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest, cleansAroundJobs);
         long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
         var survivors =
                 new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo(), cleansAroundJobs);
@@ -209,6 +210,7 @@ final class CleaningPass {
     private CompletableFuture<Void> copy(KeyScan scan, Survivors survivors) {
         long start = open.firstMessageOffset();
         long end = scan.endOffset();
+        survivors.leaveUnjudged(scan.unscannedFrom(), end);
         var writer =
                 new CopyWriter(route.partitionId(), start, end, survivors, host, topic.batchLimit(), freeNumbers());
         return walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {

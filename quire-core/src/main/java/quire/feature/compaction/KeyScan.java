@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.TimeMarks;
 import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
@@ -20,8 +21,10 @@ final class KeyScan {
     private final BatchFormat format;
     private final LatestOffsets latest;
     private final long stepMillis;
+    private final boolean mayLeaveOver;
 
     private long endOffset;
+    private long unscannedFrom = Long.MAX_VALUE;
     private TimeMarks written;
     private long lastMillis;
     private long stepStartMillis;
@@ -38,7 +41,14 @@ final class KeyScan {
     private boolean hasStopped;
     private boolean hasMetYoungBatch;
 
-    KeyScan(PieceSnapshot partition, long limitOffset, long minLagMillis, BatchFormat format, LatestOffsets latest) {
+    KeyScan(
+            PieceSnapshot partition,
+            long limitOffset,
+            long minLagMillis,
+            BatchFormat format,
+            LatestOffsets latest,
+            boolean mayLeaveOver) {
+        this.mayLeaveOver = mayLeaveOver;
         this.partition = partition;
         this.limitOffset = limitOffset;
         this.laggingFromMillis = partition.nowMillis() - minLagMillis;
@@ -73,7 +83,8 @@ final class KeyScan {
             long endBefore = endOffset;
             // The limit was found in the local index, which knows nothing of young batches that are only in the bucket.
             hasMetYoungBatch = partition.writtenBy(batch) >= laggingFromMillis;
-            hasStopped = batch.endOffset() > limitOffset
+            hasStopped = unscannedFrom < endOffset
+                    || batch.endOffset() > limitOffset
                     || hasMetYoungBatch
                     || (!aborts.cover(batch.bytes()) && !addKeys(batch, from));
             if (endOffset >= batch.endOffset()) {
@@ -100,16 +111,52 @@ final class KeyScan {
             return true;
         }
         try (BatchFormat.Records records = format.open(batch.bytes())) {
+            boolean hasMetHugeOne = false;
             while (records.next()) {
+                hasMetHugeOne |= isHuge(records);
                 if (records.offset() >= from) {
                     if (records.key() instanceof BatchFormat.KeyDigest key && !latest.put(key, records.offset())) {
-                        return false;
+                        return tryTakeWhole(batch, records, hasMetHugeOne);
                     }
                     endOffset = records.offset() + 1;
                 }
             }
         }
         return true;
+    }
+
+    /**
+     * For the first key that there is no room for. If its batch may be indivisible, the pass ends after that batch instead. The scan then stops
+     * only at the next one, since {@link #trims} needs to know it.
+     */
+    private boolean tryTakeWhole(CommittedBatch batch, BatchFormat.Records records, boolean hasMetHugeOne) {
+        long offset = records.offset();
+        boolean takesWhole =
+                mayLeaveOver && offset > batch.bytes().baseOffset() && (hasMetHugeOne || hasHugeOneLeft(records));
+        if (takesWhole) {
+            unscannedFrom = offset;
+            endOffset = batch.endOffset();
+        }
+        return takesWhole;
+    }
+
+    /** It may fit in no batch but the one that its producer compressed. */
+    private static boolean isHuge(BatchFormat.Records record) {
+        return record.sizeBytes() > BatchBytes.MAX_BYTES - BatchBytes.MAX_BYTES / 8;
+    }
+
+    private static boolean hasHugeOneLeft(BatchFormat.Records records) {
+        while (records.next()) {
+            if (isHuge(records)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** There was no room for the keys from here to {@link #endOffset}, but their batch may have to stay whole. Usually the greatest long. */
+    long unscannedFrom() {
+        return unscannedFrom;
     }
 
     TimeMarks written() {

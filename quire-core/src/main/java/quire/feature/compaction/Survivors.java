@@ -20,7 +20,7 @@ final class Survivors {
     private final long earlierLeftoversTo;
     private final boolean mayLeaveOver;
 
-    /** There was no room for the keys of the earlier leftovers from here on. */
+    /** There was no room for the keys of the leftovers from here on. */
     private long unjudgedFrom = Long.MAX_VALUE;
 
     private long leftoversFrom = Long.MAX_VALUE;
@@ -59,8 +59,16 @@ final class Survivors {
         if (latest.get(key) >= 0 || (mayBeLeftover && !latest.isHalfFull())) {
             latest.put(key, offset);
         } else if (mayBeLeftover) {
-            unjudgedFrom = Math.min(unjudgedFrom, offset);
-            noteLeftover(offset);
+            leaveUnjudged(offset, offset + 1);
+        }
+    }
+
+    /** Leaves these records' keys, if there are any, to the next pass. */
+    void leaveUnjudged(long from, long to) {
+        if (from < to) {
+            unjudgedFrom = Math.min(unjudgedFrom, from);
+            noteLeftover(from);
+            noteLeftover(to - 1);
         }
     }
 

@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.entry.BatchBytes;
 import quire.system.Await;
 import quire.system.Clients;
@@ -56,6 +58,7 @@ class CompactedTopicsTest {
     private static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
     private static final long START_MILLIS = System.currentTimeMillis() - 60_000;
     private static final int PER_CODEC = 300;
+    private static final int KEYS_PER_PASS = 917_504;
 
     /** Kafka cleans only the segments that a later message has closed. */
     private static final String TICK = "tick";
@@ -162,34 +165,9 @@ class CompactedTopicsTest {
         var settings = new TreeMap<>(PROMPT);
         settings.putAll(Map.of("max.message.bytes", "" + BatchBytes.MAX_BYTES, "delete.retention.ms", "0"));
         create(CLUSTER.admin(), "inseparable", settings);
-        // Its halves are alike, and further apart than a cleaning's compressor looks.
-        byte[] noise = new byte[5 << 20];
-        new Random(1).nextBytes(noise);
-        byte[] big =
-                ByteBuffer.allocate(14 << 20).put(noise).put(9 << 20, noise).array();
-        Map<String, Object> tight = Map.of(
-                "bootstrap.servers",
-                CLUSTER.bootstrap(),
-                "max.request.size",
-                20 << 20,
-                "batch.size",
-                20 << 20,
-                "linger.ms",
-                60_000,
-                "compression.type",
-                "zstd",
-                "compression.zstd.level",
-                20);
-        try (var producer = new KafkaProducer<>(tight, new StringSerializer(), new ByteArraySerializer())) {
-            for (var batch : List.of(List.of("replaced"), List.of("deleted", "big"), List.of("replaced"))) {
-                for (String key : batch) {
-                    var _ = producer.send(
-                            new ProducerRecord<>("inseparable", key, key.equals("big") ? big : new byte[1]));
-                }
-                producer.flush();
-            }
-            var _ = producer.send(new ProducerRecord<>("inseparable", "deleted", null));
-        }
+        writeBatches(
+                "inseparable",
+                List.of(List.of("replaced"), List.of("deleted", "big"), List.of("replaced"), List.of("-deleted")));
 
         try (var consumer = consumer(CLUSTER.bootstrap(), "inseparable")) {
             Await.until(
@@ -201,6 +179,77 @@ class CompactedTopicsTest {
                     .containsExactly("deleted", "big", "replaced", "deleted");
         }
         CLUSTER.admin().deleteTopics(List.of("inseparable")).all().get();
+    }
+
+    /** @param fitting how many of the batch's keys the first pass has room for */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aPassThatRunsOutOfRoomForKeysWithinAnIndivisibleBatchStillCleans(int fitting) throws Exception {
+        String topic = "crowded" + fitting;
+        var settings = new TreeMap<>(PROMPT);
+        settings.putAll(Map.of("max.message.bytes", "" + BatchBytes.MAX_BYTES, "cleanup.policy", "delete"));
+        create(CLUSTER.admin(), topic, settings);
+        int fillers = KEYS_PER_PASS - fitting - 2;
+        try (var producer = producer(CLUSTER.bootstrap(), "none")) {
+            for (int key = 0; key < fillers; key++) {
+                var _ = producer.send(new ProducerRecord<>(topic, "" + key, ""));
+            }
+        }
+        writeBatches(
+                topic,
+                List.of(
+                        List.of("replaced", "late"),
+                        List.of("before", "big", "new", "late"),
+                        List.of("replaced")));
+
+        try (var consumer = consumer(CLUSTER.bootstrap(), topic)) {
+            assertThat(readToEnd(consumer, fillers)).hasSize(7);
+            assertThat(alter(CLUSTER.admin(), topic, OpType.SET, "cleanup.policy", "compact"))
+                    .isEqualTo("done");
+
+            Await.until(
+                    "the old values are gone",
+                    LIMIT,
+                    () -> readToEnd(consumer, fillers).size() <= 5);
+            assertThat(readToEnd(consumer, fillers - 1))
+                    .map(Message::key)
+                    .containsExactly("" + (fillers - 1), "before", "big", "new", "late", "replaced");
+        }
+        CLUSTER.admin().deleteTopics(List.of(topic)).all().get();
+    }
+
+    /** The key "big" gets a message that fits only as it is compressed here. A minus stands for a tombstone. */
+    private static void writeBatches(String topic, List<List<String>> batches) {
+        // Its halves are alike, and further apart than a cleaning's compressor looks.
+        byte[] noise = new byte[5 << 20];
+        new Random(1).nextBytes(noise);
+        byte[] big =
+                ByteBuffer.allocate(14 << 20).put(noise).put(9 << 20, noise).array();
+        Map<String, Object> tight = Map.of(
+                "bootstrap.servers",
+                CLUSTER.bootstrap(),
+                "max.request.size",
+                20 << 20,
+                // The producer expects the big message to grow as tiny batches do, and must still see room behind it.
+                "batch.size",
+                48 << 20,
+                "buffer.memory",
+                48 << 20,
+                "linger.ms",
+                60_000,
+                "compression.type",
+                "zstd",
+                "compression.zstd.level",
+                20);
+        try (var producer = new KafkaProducer<>(tight, new StringSerializer(), new ByteArraySerializer())) {
+            for (List<String> batch : batches) {
+                for (String key : batch) {
+                    byte[] value = key.startsWith("-") ? null : key.equals("big") ? big : new byte[1];
+                    var _ = producer.send(new ProducerRecord<>(topic, key.replace("-", ""), value));
+                }
+                producer.flush();
+            }
+        }
     }
 
     private static long storedBytes(String topic) throws Exception {
