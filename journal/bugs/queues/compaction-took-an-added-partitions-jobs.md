@@ -22,9 +22,14 @@ The leader appends a reserved row for each such group that has none. From then o
 | The leader reserves a row, which any start replaces | **Chosen.** A namesake starts where its own order says |
 
 **Cost.** One question for each pass over an added partition, which isn't cleaned while the first has no leader. A reservation's week begins when it is made. One that slips past its group's deletion
-holds the partition's cleaning for that week, and is dropped at the next pass. It needs cluster version 2.
+holds the partition's cleaning for that week, and is dropped at the next pass. Reservations need cluster version 2.
+
+**Before the finalisation** nothing was spared at first. But only the reservation is stored, and the question isn't. So a leader asks any node whose build can answer, and doesn't clean while a listed group has no queue there.
+While 0.2.0 leads the first partition it can't know, and waits too. Not cleaning any added partition until then was rejected, since most compacted topics have no queues, and an upgrade may stay unfinalised for weeks.
+As in the topic's other partitions, a group without workers holds cleaning up until the finalisation, and not just for a week.
 
 **What stays.** An independent test of this fix reset a new group at cluster version 1, leaving out the first partition. Nothing can enrol it then, so after the finalisation it is spared only from its next worker or reset on.
-(At first a repeated reset didn't enrol it.) Nor is any added partition spared before the finalisation. `CompactedQueueTest.addedPartitionIsSparedBefore…` is expected to fail.
+(At first a repeated reset didn't enrol it.) Finding it otherwise would take a question to every partition. `CompactedQueueTest.addedPartitionIsSparedBeforeTheFinalisationThough…` is expected to fail.
+And 0.2.0 spares nothing in the partitions that it still leads.
 
 **Tests.** `CompactedQueueTest.addedPartition…`, `partitionThatIsAdded…` and `reservationThatADeletion…`, and `QueueStartsModelTest`.

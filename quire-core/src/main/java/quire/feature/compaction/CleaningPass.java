@@ -136,9 +136,7 @@ final class CleaningPass {
 
     /** Gives false if there was too little to clean. Completes on any thread. */
     CompletableFuture<Boolean> run() {
-        if (cleansAroundJobs) {
-            QueueAttendance.noteUnattended(node, journal.id(), open.id(), host.queuePatienceMillis());
-        }
+        QueueAttendance.noteUnattended(node, journal.id(), open.id(), host.queuePatienceMillis());
         return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
                         cleanable -> rules.callsForPass(
@@ -163,7 +161,7 @@ final class CleaningPass {
 
     private CompletableFuture<Boolean> cleanIfQueuesAreKnown(PieceSnapshot.Cleanable cleanable) {
         return QueueAttendance.completeRoster(node, topic, route, jobs.groups()).thenCompose(roster -> {
-            lacksAQueue = roster == QueueAttendance.Roster.NO_ROOM;
+            lacksAQueue = roster == QueueAttendance.Roster.INCOMPLETE;
             return roster == QueueAttendance.Roster.COMPLETE ? clean(cleanable) : WatchedFuture.completedFuture(false);
         });
     }

@@ -12,6 +12,7 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.model.metadata.Versions;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
@@ -25,7 +26,8 @@ public final class QueueAttendance {
     /** Whether a partition has a row for every group that will read it from its beginning. */
     public enum Roster {
         COMPLETE,
-        NO_ROOM,
+        /** It has no room for one, or may not reserve any until an upgrade is finalised. */
+        INCOMPLETE,
         /** It has only now got one, or nobody has answered. */
         UNSETTLED
     }
@@ -40,12 +42,12 @@ public final class QueueAttendance {
     public static CompletableFuture<Roster> completeRoster(
             NodeContext node, Topic topic, Route route, Set<String> known) {
         if (!QueueStarts.isAddedSince(0, topic, route.partitionId())
-                || !node.cluster().versions().allows(2)) {
+                || !keepsRosters(node, node.config().self().node())) {
             return WatchedFuture.completedFuture(Roster.COMPLETE);
         }
         int firstJournal = node.cluster().catalog().routeOf(topic, 0).journal();
         int leader = node.cluster().topology().leaderOf(firstJournal);
-        if (leader == JournalRow.NOBODY) {
+        if (leader == JournalRow.NOBODY || !keepsRosters(node, leader)) {
             return WatchedFuture.completedFuture(Roster.UNSETTLED);
         }
         return node.calls()
@@ -60,8 +62,18 @@ public final class QueueAttendance {
                                 : WatchedFuture.completedFuture(Roster.UNSETTLED));
     }
 
+    /** Whether that node's build has the question. It is stored nowhere, so it needn't wait for the finalisation. */
+    private static boolean keepsRosters(NodeContext context, int node) {
+        Versions versions = context.cluster().versions();
+        return versions.allows(2) || versions.newestOf(node) > Versions.FIRST;
+    }
+
     private static CompletableFuture<Roster> adopt(
             LedQueues led, Route route, QueueMessage.GroupsListed listed, Set<String> known) {
+        if (!led.node.isFinalised()) {
+            return WatchedFuture.completedFuture(
+                    known.containsAll(listed.groups()) ? Roster.COMPLETE : Roster.INCOMPLETE);
+        }
         long pieceId = route.pieceId();
         for (QueueState queue : led.committed().of(pieceId)) {
             // Its group's deletion has overtaken it.
@@ -91,7 +103,7 @@ public final class QueueAttendance {
                 .appendRow(route, new QueueEntry.ReserveQueue(route.pieceId(), group, led.nowMillis() + patienceMillis))
                 .thenApply(status -> status.result() != QueueResult.TOO_MANY
                         ? Roster.UNSETTLED
-                        : isAbandoned ? Roster.COMPLETE : Roster.NO_ROOM);
+                        : isAbandoned ? Roster.COMPLETE : Roster.INCOMPLETE);
     }
 
     /** The question starts their clocks too, since this partition may never be cleaned. */
@@ -136,9 +148,9 @@ public final class QueueAttendance {
         return node.part(journal, JournalQueues.class) instanceof JournalQueues part ? part.led() : null;
     }
 
-    /** Only on the leader, and from cluster version 2 on. */
+    /** Only on the leader. It does nothing before cluster version 2. */
     public static void noteUnattended(NodeContext node, int journal, long pieceId, long patienceMillis) {
-        if (ledOf(node, journal) instanceof LedQueues led) {
+        if (ledOf(node, journal) instanceof LedQueues led && led.node.isFinalised()) {
             for (QueueState queue : led.committed().of(pieceId)) {
                 if (!queue.isUnattended()
                         && !(led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.hasWorkers())) {

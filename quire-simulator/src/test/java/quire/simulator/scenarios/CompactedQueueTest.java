@@ -27,12 +27,14 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Build;
 import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Topic;
 import quire.simulator.Blueprint;
 import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.TransactionalProducer;
 
@@ -283,10 +285,8 @@ class CompactedQueueTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "An older build can neither list nor reserve queues",
-                withExceptions = AssertionError.class)
         void addedPartitionIsSparedBeforeTheFinalisation() {
+            upgrade(cluster.nodes());
             order(QueueOrder.Verb.START);
             compactPromptly();
             SimulatedPartition added = addPartition();
@@ -295,6 +295,67 @@ class CompactedQueueTest {
             cluster.runFor(ofSeconds(10));
 
             assertThat(added.readRecords()).hasSize(2);
+            order(added, QueueOrder.Verb.START);
+            cluster.runFor(ofSeconds(30));
+            assertThat(added.readRecords()).hasSize(2);
+            order(added, QueueOrder.Verb.DROP);
+            order(QueueOrder.Verb.DROP);
+            cluster.runFor(ofSeconds(30));
+            assertThat(added.readRecords()).hasSize(1);
+        }
+
+        @Test
+        void addedPartitionOfATopicWithoutQueuesIsCleanedBeforeTheFinalisation() {
+            upgrade(cluster.nodes());
+            compactPromptly();
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(added.readRecords()).hasSize(1);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "Nothing in the first partition may name the group until it can enrol",
+                withExceptions = AssertionError.class)
+        void addedPartitionIsSparedBeforeTheFinalisationThoughItsGroupHasNoQueueInTheFirst() {
+            upgrade(cluster.nodes());
+            compactPromptly();
+            order(addPartition(), QueueOrder.Verb.RESET);
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(added.readRecords()).hasSize(2);
+        }
+
+        @Test
+        void addedPartitionWaitsWhileAnOlderBuildLeadsTheFirst() {
+            upgrade(cluster.nodes().stream()
+                    .filter(node -> !row(first).replicas().contains(node.id()))
+                    .toList());
+            SimulatedPartition added = addPartition();
+            added.moveTo(second);
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+            var questions = cluster.network().hold(sent -> sent.message() instanceof QueueMessage.ListGroups);
+            compactPromptly();
+
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(added.readRecords()).hasSize(2);
+            assertThat(questions.size()).isZero();
+        }
+
+        private void upgrade(List<SimulatedNode> nodes) {
+            for (SimulatedNode node : nodes) {
+                node.kill();
+                node.install(Build.THIS);
+                cluster.healAndSettle();
+            }
+            assertThat(cluster.clusterVersion()).isOne();
         }
 
         @Test

@@ -197,10 +197,7 @@ class CompactedTopicsTest {
         }
         writeBatches(
                 topic,
-                List.of(
-                        List.of("replaced", "late"),
-                        List.of("before", "big", "new", "late"),
-                        List.of("replaced")));
+                List.of(List.of("replaced", "late"), List.of("before", "big", "new", "late"), List.of("replaced")));
 
         try (var consumer = consumer(CLUSTER.bootstrap(), topic)) {
             assertThat(readToEnd(consumer, fillers)).hasSize(7);
