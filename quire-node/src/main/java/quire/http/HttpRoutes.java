@@ -41,6 +41,7 @@ import quire.http.report.UpgradeReport;
 import quire.kafka.Caller;
 import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 
 /** Every URL. docs/reference/http.md describes them. */
@@ -106,7 +107,11 @@ final class HttpRoutes {
         return switch (request.method() + " " + request.path()) {
             case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
             case "GET /health/serving" ->
-                health.report().thenApply(report -> serving(report.engine().standing()));
+                node.broker().cluster().topology().isWithheld(node.broker().nodeId())
+                        ? WatchedFuture.completedFuture(Response.text(
+                                ApiException.UNAVAILABLE, "this node " + NodeCondition.EXPIRED_CERTIFICATE.phrase()))
+                        : health.report()
+                                .thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(HttpRoutes::readiness);
             case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node, inventory));
             case "GET /api/node" ->

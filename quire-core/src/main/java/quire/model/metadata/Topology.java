@@ -58,6 +58,15 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
         return nodes.get(id) instanceof NodeInfo node ? node.condition() : NodeCondition.HEALTHY;
     }
 
+    public boolean leadsAny(int id) {
+        return journals.stream().anyMatch(row -> row.leader() == id);
+    }
+
+    /** Whether clients are kept from a node, once none needs it. Java's take an expired certificate for a fatal error. */
+    public boolean isWithheld(int id) {
+        return conditionOf(id) == NodeCondition.EXPIRED_CERTIFICATE && !leadsAny(id);
+    }
+
     /** Whether a journal is better led by the first node than by the second. */
     public boolean isFitter(int id, int than) {
         return nodes.get(id) instanceof NodeInfo one

@@ -165,6 +165,8 @@ public final class ListingShares implements FrontEndPeers.Listener {
     }
 
     private static boolean isLive(int node, Topology topology) {
-        return topology.node(node) instanceof NodeInfo info && info.liveness() == NodeInfo.Liveness.LIVE;
+        return topology.node(node) instanceof NodeInfo info
+                && info.liveness() == NodeInfo.Liveness.LIVE
+                && !topology.isWithheld(node);
     }
 }

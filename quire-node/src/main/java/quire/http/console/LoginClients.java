@@ -15,8 +15,8 @@ import quire.http.NodeView;
 import quire.kafka.Caller;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Login;
-import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
+import quire.model.metadata.Topology;
 import quire.security.Tls;
 import quire.security.Verifier;
 
@@ -38,8 +38,9 @@ final class LoginClients extends ClientFactory {
         this.node = node;
         this.caller = pass.caller();
         this.turn = turn;
-        List<String> nodes = node.broker().cluster().topology().nodes().values().stream()
-                .filter(NodeInfo::isRunning)
+        Topology topology = node.broker().cluster().topology();
+        List<String> nodes = topology.nodes().values().stream()
+                .filter(each -> each.isRunning() && !topology.isWithheld(each.id()))
                 .map(each -> each.address().toString())
                 .toList();
         if (nodes.isEmpty()) {

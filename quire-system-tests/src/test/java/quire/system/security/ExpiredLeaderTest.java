@@ -1,16 +1,20 @@
 package quire.system.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static quire.system.security.LoneNode.PATIENCE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quire.security.ClientLogin;
@@ -48,16 +52,46 @@ class ExpiredLeaderTest {
             if (ledByThird(first) > 0) {
                 throw new StillLeads();
             }
+            assertThat(nodesNamedToClients(first)).containsExactlyInAnyOrder(1, 2);
+            assertThat(first.get("/health/serving", "operator.ada")).startsWith("HTTP/1.1 200");
+            assertThat(doorsCheckOf(third)).startsWith("HTTP/1.1 503").endsWith("has an expired certificate\n");
+
+            authority.issue(third.security, HOST, LoneNode.LONG);
+            Await.until(
+                    "clients are sent there again",
+                    PATIENCE,
+                    () -> nodesNamedToClients(first).size() == 3);
+            Await.until(
+                    "the door sends them too",
+                    PATIENCE,
+                    () -> doorsCheckOf(third).startsWith("HTTP/1.1 200"));
         }
+    }
+
+    /** As HAProxy makes it, whatever the certificate. */
+    private static String doorsCheckOf(LoneNode node) throws Exception {
+        var context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        return node.http(context.getSocketFactory(), "GET /health/serving HTTP/1.1\r\n\r\n");
+    }
+
+    private static List<Integer> nodesNamedToClients(LoneNode asked) throws Exception {
+        try (Admin admin = adminOf(asked)) {
+            return admin.describeCluster().nodes().get().stream().map(Node::id).toList();
+        }
+    }
+
+    private static Admin adminOf(LoneNode asked) {
+        var login = new ClientLogin("operator.ada", LoneNode.PASSWORD, asked.security.resolve("ca.pem"));
+        var settings = new HashMap<String, Object>(login.forJava());
+        settings.put("bootstrap.servers", HOST + ":" + asked.port);
+        return Admin.create(settings);
     }
 
     /** A cluster has no journals before its first. */
     private static void createTopic(LoneNode asked) throws Exception {
         Await.until("all three run", PATIENCE, () -> isHealthy(asked));
-        var login = new ClientLogin("operator.ada", LoneNode.PASSWORD, asked.security.resolve("ca.pem"));
-        var settings = new HashMap<String, Object>(login.forJava());
-        settings.put("bootstrap.servers", HOST + ":" + asked.port);
-        try (Admin admin = Admin.create(settings)) {
+        try (Admin admin = adminOf(asked)) {
             admin.createTopics(List.of(new NewTopic("orders", 12, (short) 3)))
                     .all()
                     .get();

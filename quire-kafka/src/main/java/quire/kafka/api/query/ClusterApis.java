@@ -69,8 +69,8 @@ public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quoru
         List<NodeInfo> running =
                 topology.nodes().values().stream().filter(NodeInfo::isRunning).toList();
         List<NodeInfo> useful = running.stream()
-                .filter(node -> node.liveness() != NodeInfo.Liveness.STOPPING
-                        || topology.journals().stream().anyMatch(row -> row.leader() == node.id()))
+                .filter(node -> node.liveness() != NodeInfo.Liveness.STOPPING || topology.leadsAny(node.id()))
+                .filter(node -> !topology.isWithheld(node.id()))
                 .toList();
         return useful.isEmpty() ? running : useful;
     }
@@ -101,7 +101,7 @@ public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quoru
         }
         directory.omissions().note(topology, advertised(topology));
         for (NodeInfo node : topology.nodes().values()) {
-            if (node.isRunning() || request.includeFencedBrokers()) {
+            if ((node.isRunning() && !topology.isWithheld(node.id())) || request.includeFencedBrokers()) {
                 response.brokers()
                         .add(new DescribeClusterBroker()
                                 .setBrokerId(node.id())
