@@ -14,6 +14,6 @@ and a committed one was dropped. The first one's offset was also committed again
 | Drop a pending record that a commit of its key follows | Compaction copies an older commit past it too |
 | **Drop all that is pending at a placeholder** | Chosen. One that committed before the outage has written its offsets already |
 
-**Cost.** A transaction that was open at the damage, and is decided only after the loss, commits none of the offsets that it had sent by then. Its group reads those messages again.
+**Cost.** A transaction that was open at the damage, and is decided only after the loss, commits none of the offsets that it had sent by then. Its group reads those messages again. [A narrower rule](what-lost-tombstones-bring-back.md) has since replaced this one.
 
-**Tests.** `TransactionalOffsetsTest.aPendingOffsetWhoseTombstoneMayBeLost…`.
+**Tests.** `TransactionalOffsetsTest.aPendingOffsetWhoseTombstoneIsLost…`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,8 @@ import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.spec.ApiSpec;
 import quire.model.RequestCancellation;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.CommittedBatch;
+import quire.model.entry.Placeholder;
 import quire.model.metadata.Change;
 import quire.model.metadata.Topic;
 
@@ -273,6 +276,24 @@ final class GroupsFixture implements AutoCloseable {
     /** Afterwards the group's state is only what its journal held. */
     void failOver() {
         loseLeadership();
+        regainLeadership();
+        committedOffset();
+    }
+
+    List<CommittedBatch> shardBatches() {
+        return broker.batchesOf(topic(InternalTopics.GROUPS).partitionId(shard()));
+    }
+
+    /** The shard then has just these batches, with a placeholder for the one at that index, as after accepted damage. */
+    void failOverWithout(List<CommittedBatch> batches, int lostIndex) {
+        CommittedBatch lost = batches.get(lostIndex);
+        BatchBytes placeholder =
+                Placeholder.PLAIN.toMarker().toBatchAfter(lost.bytes().recordCount() - 1);
+        placeholder.stamp(lost.bytes().baseOffset(), lost.bytes().leaderEpoch());
+        List<CommittedBatch> left = new ArrayList<>(batches);
+        left.set(lostIndex, new CommittedBatch(lost.partitionId(), lost.timeMillis(), lost.bytesBefore(), placeholder));
+        loseLeadership();
+        broker.replaceBatches(lost.partitionId(), left);
         regainLeadership();
         committedOffset();
     }

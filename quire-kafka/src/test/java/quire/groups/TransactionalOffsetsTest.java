@@ -41,7 +41,6 @@ import quire.kafka.InMemoryBroker;
 import quire.kafka.ScriptedTransactions;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Outcome;
-import quire.model.entry.Placeholder;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
@@ -96,33 +95,67 @@ class TransactionalOffsetsTest {
 
     @ParameterizedTest
     @CsvSource({"true, 20", "false, 5"})
-    void aPendingOffsetWhoseTombstoneMayBeLostHasNoPartInItsProducersNextTransaction(boolean commits, long expected) {
+    void aPendingOffsetWhoseTombstoneIsLostHasNoPartInItsProducersNextTransaction(boolean commits, long expected) {
         groups.commit(5);
-        sendAndLoseWhatFollows();
+        send(1, 1, 9);
+        end(1, 1, false);
+        int tombstone = groups.shardBatches().size() - 1;
+        groups.failOverWithout(groups.shardBatches(), tombstone);
+        broker.transactions.decision = new Decision(1, 0, 1, false);
 
-        assertThat(send(1, 2, 20)).isEqualTo(Errors.NONE);
+        eventually(() -> send(1, 2, 20), Errors.NONE::equals);
         groups.failOver();
-        end(1, 1, true);
+        end(1, 1, false);
         end(1, 2, commits);
 
         assertThat(stableOffset()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 20", "false, 5"})
+    void aPendingOffsetWhoseTombstoneIsLostDoesNotLendItsOutcomeToOneThatWasSentAfterIt(
+            boolean commits, long expected) {
+        groups.commit(5);
+        broker.transactions.enlisted = CompletableFuture.completedFuture(ScriptedTransactions.granted(1));
+        var ofAnotherPartition = request(GROUP, 1, 9);
+        ofAnotherPartition.topics().getFirst().partitions().getFirst().setPartitionIndex(1);
+        groups.ask(ofAnotherPartition, 5);
+        end(1, 1, false);
+        int tombstone = groups.shardBatches().size() - 1;
+        assertThat(send(1, 2, 20)).isEqualTo(Errors.NONE);
+        groups.failOverWithout(groups.shardBatches(), tombstone);
+
+        end(1, 1, false);
+        end(1, 2, commits);
+
+        assertThat(stableOffset()).isEqualTo(expected);
+        assertThat(new GroupRequests(groups).offsetsOf(GROUP)).containsExactly(expected);
+    }
+
     @Test
-    void aPendingOffsetWhoseTombstoneMayBeLostIsNotCommittedAgain() {
+    void aPendingOffsetWhoseTombstoneIsLostIsNotCommittedAgain() {
+        send(1, 1, 9);
+        end(1, 1, true);
+        int tombstone = groups.shardBatches().size() - 1;
         groups.commit(50);
-        sendAndLoseWhatFollows();
+        groups.failOverWithout(groups.shardBatches(), tombstone);
 
         end(1, 1, true);
 
         assertThat(stableOffset()).isEqualTo(50);
     }
 
-    private void sendAndLoseWhatFollows() {
-        assertThat(send(1, 1, 9)).isEqualTo(Errors.NONE);
-        groups.appendToShard(GROUP, Placeholder.PLAIN.toMarker().toBatch());
-        groups.failOver();
-        assertThat(groups.committedOffset()).isPositive();
+    @ParameterizedTest
+    @CsvSource({"true, 9", "false, 5"})
+    void aTransactionThatIsOpenAcrossAcceptedDamageKeepsItsIntactOffsets(boolean commits, long expected) {
+        groups.commit(5);
+        send(1, 1, 9);
+        groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 7).setGroupId(groups.neighbour("acme")), 9);
+        groups.failOverWithout(groups.shardBatches(), groups.shardBatches().size() - 1);
+
+        end(1, 1, commits);
+
+        assertThat(stableOffset()).isEqualTo(expected);
     }
 
     @Test

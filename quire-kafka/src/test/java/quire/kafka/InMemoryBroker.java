@@ -517,6 +517,19 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         engine.shutdownNow();
     }
 
+    public List<CommittedBatch> batchesOf(long pieceId) {
+        return List.copyOf(log(pieceId).byEndOffset.values());
+    }
+
+    /** Only while nobody leads its journal here. */
+    public void replaceBatches(long pieceId, List<CommittedBatch> batches) {
+        InMemoryJournal.Log log = log(pieceId);
+        log.byEndOffset.clear();
+        batches.forEach(batch -> log.byEndOffset.put(batch.endOffset(), batch));
+        log.startOffset = batches.getFirst().bytes().baseOffset();
+        log.nextOffset = batches.getLast().endOffset();
+    }
+
     InMemoryJournal.Log log(long pieceId) {
         return logs.computeIfAbsent(PieceIds.partitionOf(pieceId), _ -> new InMemoryJournal.Log());
     }

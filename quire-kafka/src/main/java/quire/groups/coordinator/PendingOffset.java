@@ -53,6 +53,17 @@ record PendingOffset(ProducerSession producer, long serial, long order, Coordina
         return RecordKeys.ofPending(RecordFormat.keyOf(record), producer.producerId());
     }
 
+    /** 0 if the value can't be read. Its replay then fails, and defers only its own group. */
+    static long serialIn(byte[] value) {
+        try {
+            var in = new ByteReader(ByteBuffer.wrap(value));
+            var _ = in.struct(ProducerSession::read);
+            return in.int64();
+        } catch (RuntimeException _) {
+            return 0;
+        }
+    }
+
     static PendingOffset read(byte[] key, byte[] value) {
         ByteBuffer rest = ByteBuffer.wrap(value);
         var in = new ByteReader(rest);

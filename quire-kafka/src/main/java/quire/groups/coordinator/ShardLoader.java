@@ -47,7 +47,7 @@ final class ShardLoader {
 
     void start(CatalogFeed feed) {
         shard.log
-                .buildIndex(this::isWanted)
+                .buildIndex(this::isWanted, PendingOffset::serialIn)
                 // A group must not be assigned from an older catalog than its last coordinator had.
                 .thenCompose(_ -> feed.caughtUp())
                 .thenRunAsync(

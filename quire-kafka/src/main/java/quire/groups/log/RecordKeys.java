@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 
 /** Every key is its record's type, then the group's id after its length, and then whatever the type adds. */
@@ -15,6 +18,11 @@ public final class RecordKeys {
     private static final short PENDING_OFFSET = -2;
 
     private static final int HEADER_BYTES = 2 * Short.BYTES;
+
+    private static final Set<Short> SHARE_GROUP_TYPES = Stream.of(CoordinatorRecordType.values())
+            .filter(type -> type.name().startsWith("SHARE_GROUP_"))
+            .map(CoordinatorRecordType::id)
+            .collect(Collectors.toUnmodifiableSet());
 
     private RecordKeys() {}
 
@@ -28,6 +36,10 @@ public final class RecordKeys {
 
     public static boolean isOffset(byte[] key) {
         return isOffset(ByteBuffer.wrap(key));
+    }
+
+    static boolean isOfShareGroup(byte[] key) {
+        return SHARE_GROUP_TYPES.contains(typeOf(key));
     }
 
     public static boolean isPending(byte[] key) {

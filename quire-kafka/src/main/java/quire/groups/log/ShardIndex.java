@@ -137,6 +137,13 @@ public final class ShardIndex {
         }
     }
 
+    /** Whether the key is of a share group and its group's other records aren't, or the reverse. */
+    boolean hasOtherKindOfGroup(byte[] key) {
+        return groups.get(RecordKeys.groupOf(key)) instanceof Entry group
+                && !group.places.isEmpty()
+                && RecordKeys.isOfShareGroup(group.places.keySet().iterator().next()) != RecordKeys.isOfShareGroup(key);
+    }
+
     boolean isLive(byte[] key, long offset) {
         Entry group = groups.get(RecordKeys.groupOf(key));
         long place = group == null ? ABSENT : group.places.getLong(RecordKeys.withoutGroup(key));

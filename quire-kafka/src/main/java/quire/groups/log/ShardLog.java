@@ -2,9 +2,7 @@ package quire.groups.log;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -113,35 +112,39 @@ public final class ShardLog {
         return reader.journal().isOutOfSpace();
     }
 
-    /** The first step of loading. A key whose last value isn't {@code wanted} counts as deleted. */
-    public CompletableFuture<Void> buildIndex(BiPredicate<byte[], byte[]> wanted) {
-        // Their tombstones may be among what was lost. Were they committed again, they would undo later commits.
-        Set<ByteBuffer> pendingKeys = new HashSet<>();
-        Runnable dropPending = () -> {
-            throwIfEnded();
-            pendingKeys.forEach(key -> index.remove(key.array()));
-            pendingKeys.clear();
-        };
-        return reader.readAll(startOffset, nextOffset, dropPending, records -> {
-            throwIfEnded();
-            index.makeRoom();
-            for (Record record : records) {
-                byte[] key = Utils.toArray(record.key());
-                logBytes += record.sizeInBytes();
-                if (record.hasValue() && wanted.test(key, Utils.toArray(record.value()))) {
-                    index.put(key, record.offset(), record.valueSize());
-                } else {
-                    unwantedBefore = record.hasValue() ? nextOffset : unwantedBefore;
-                    index.remove(key);
-                }
-                if (RecordKeys.isPending(key) && record.hasValue()) {
-                    pendingKeys.add(ByteBuffer.wrap(key));
-                } else if (RecordKeys.isPending(key)) {
-                    pendingKeys.remove(ByteBuffer.wrap(key));
-                }
-            }
-            return DONE;
-        });
+    /**
+     * The first step of loading. A key whose last value isn't {@code wanted} counts as deleted.
+     *
+     * @param serialIn reads its transaction's serial from a pending offset's value
+     */
+    public CompletableFuture<Void> buildIndex(BiPredicate<byte[], byte[]> wanted, ToLongFunction<byte[]> serialIn) {
+        var revived = new RevivedRecords(index, serialIn);
+        return reader.readAll(startOffset, nextOffset, revived::onLoss, records -> {
+                    throwIfEnded();
+                    index.makeRoom();
+                    records.forEach(record -> indexStored(record, wanted, revived));
+                    return DONE;
+                })
+                .thenRunAsync(
+                        () -> {
+                            throwIfEnded();
+                            revived.dropEndedOffsets();
+                        },
+                        reader.executor());
+    }
+
+    private void indexStored(Record record, BiPredicate<byte[], byte[]> wanted, RevivedRecords revived) {
+        byte[] key = Utils.toArray(record.key());
+        byte[] value = Utils.toNullableArray(record.value());
+        logBytes += record.sizeInBytes();
+        if (value != null && wanted.test(key, value)) {
+            revived.onValue(key, value);
+            index.put(key, record.offset(), record.valueSize());
+        } else {
+            unwantedBefore = value != null ? nextOffset : unwantedBefore;
+            revived.onTombstone(key);
+            index.remove(key);
+        }
     }
 
     /** The second step. It gives the key and value of each live record of the groups that are to be loaded. */

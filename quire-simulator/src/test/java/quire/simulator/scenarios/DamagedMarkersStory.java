@@ -36,6 +36,10 @@ abstract class DamagedMarkersStory extends OneJournalStory {
         transact("ordered", true);
         transactAndStrikeTheMarker("cancelled", false);
         transact("paid", true);
+        unlistEarlierAborts();
+    }
+
+    void unlistEarlierAborts() {
         // These are longer, so they stay listed in its place.
         for (int i = 0; i < 260; i++) {
             succeed(till.write(orders, "cancelled too"));

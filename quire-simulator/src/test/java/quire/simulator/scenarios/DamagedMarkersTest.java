@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.entry.Abort;
 import quire.model.entry.Placeholder;
 import quire.simulator.SimulatedCluster;
@@ -45,6 +46,18 @@ class DamagedMarkersTest extends DamagedMarkersStory {
 
         assertThat(abortMarkers()).hasSize(1).isEqualTo(before);
         assertThat(committed()).containsExactly("ordered", "paid");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the lost marker told it from an abort", withExceptions = AssertionError.class)
+    void aCommitAmongUnlistedAbortsIsReadThoughItsMarkerIsLost() {
+        transact("cancelled", false);
+        transactAndStrikeTheMarker("paid", true);
+        unlistEarlierAborts();
+
+        acceptTheLossOfWhatIsStruck();
+
+        assertThat(committed()).containsExactly("paid");
     }
 
     @Test
