@@ -17,9 +17,13 @@ has an answer, so an unanswered one is among the five that its row remembers. A 
 
 The first version didn't tell a backup under way of rows that expired or were recalled. Six of 300 random schedules showed that.
 
-**Cost.** Up to 160 bytes in a manifest for each producer and partition that was written in the last hour.
+**A second pass.** At first a backup left out batches that were over an hour old, and those in earlier pieces, which another journal's backup may lack. Both are now saved.
+What a restore lacks of an earlier piece becomes a gap, so `Sequencer` overlooks a remembered batch that lies in one. Its retry is then stored, after an accepted loss too, where it used to be confirmed.
+Cutting the rows during the restore was the other way, but each journal loads its backup without seeing the others'. Earlier pieces' batches wait for cluster version 2, since 0.2.0 would confirm the lost ones.
 
-**What remains.** A retry is stored twice if its batch was over an hour old at the last backup, if its partition has moved since, if its producer had been archived for lack of room, or if over 8,192 producers wrote there in that hour.
-A batch in an earlier piece is left out because another journal's backup may lack it. Giving up a damaged archive of producers has the same effect.
+**Cost.** Up to 160 bytes in a manifest for each row of the journal's table, which keeps a producer for a day. That is at most 2 MB for each GiB of heap. An hour could fill the table too, but rarely did.
 
-**Tests.** `RetryAfterARestoreTest`. Its `aRetryOfABatchFromBeforeAMove…` is expected to fail.
+**What remains.** A retry is stored twice if its producer had been archived, after a day's silence or for lack of room, or if over 8,192 remembered producers wrote to its partition. Giving up a damaged archive has the same effect.
+A fix was not tried. A row names its archives by their journals' positions, which a restore doesn't keep, and a superseding row may lie in a journal whose backup is older.
+
+**Tests.** `RetryAfterARestoreTest`. Its `aForgottenProducersRetry…` is expected to fail.

@@ -18,8 +18,10 @@ import quire.spi.BucketSettings;
 class RetryAfterARestoreTest {
     private static final long PRODUCER = 7;
     private static final int WRITTEN = 100;
+    private static final int MAX_PRODUCERS = 30;
 
     private final SimulatedCluster old = SimulatedCluster.withNodes(3)
+            .maxProducers(MAX_PRODUCERS)
             .bucket(new BucketSettings(500, 300, 16 << 10, 2 << 10, 1 << 20, 12_000))
             .start();
     private final SimulatedPartition oldOrders = old.createPartition("shop.orders");
@@ -36,22 +38,72 @@ class RetryAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A manifest names only the batches that it saves itself",
-            withExceptions = AssertionError.class)
     void aRetryOfABatchFromBeforeAMoveIsNotStoredAgain() {
         oldOrders.produce(batch(0)).awaitAcknowledged();
-        oldOrders.moveTo(old.createTopic("shop.others", 8, Map.of()).stream()
-                .mapToInt(SimulatedPartition::journal)
-                .filter(journal -> journal != oldOrders.journal())
-                .findFirst()
-                .orElseThrow());
+        moveOrders();
         old.runFor(ofSeconds(30));
         SimulatedPartition orders = restore();
 
         deliver(orders, 0);
 
         assertThat(Remains.readAll(orders)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRetryOfABatchThatTheEarlierJournalsBackupLacksIsStored(int saved) {
+        IntStream.range(0, saved).forEach(sequence -> deliver(oldOrders, sequence));
+        old.runFor(ofSeconds(10));
+        String earlierBackups = "/" + oldOrders.journal() + "/";
+        old.bucket().refuse(key -> key.startsWith("backup/") && key.contains(earlierBackups));
+        IntStream.range(saved, 4).forEach(sequence -> deliver(oldOrders, sequence));
+        moveOrders();
+        old.runFor(ofSeconds(5));
+        SimulatedPartition orders = restore();
+        assertThat(Remains.readAll(orders)).hasSize(saved);
+
+        IntStream.range(0, 4).forEach(sequence -> deliver(orders, sequence));
+
+        assertThat(Remains.readAll(orders).values())
+                .map(KeyedRecord::text)
+                .containsExactly("order 0", "order 1", "order 2", "order 3");
+    }
+
+    @Test
+    void aRetryOfABatchFromOverAnHourBeforeTheLastBackupIsNotStoredAgain() {
+        oldOrders.produce(batch(0)).awaitAcknowledged();
+        old.runFor(Duration.ofMinutes(65));
+        oldOrders.produce("later").awaitAcknowledged();
+        old.runFor(ofSeconds(30));
+        SimulatedPartition orders = restore();
+
+        deliver(orders, 0);
+
+        assertThat(Remains.readAll(orders)).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Backups lack the archives of forgotten producers", withExceptions = AssertionError.class)
+    void aForgottenProducersRetryIsNotStoredAgain() {
+        oldOrders.produce(batch(0)).awaitAcknowledged();
+        IntStream.range(0, 2 * MAX_PRODUCERS)
+                .forEach(i -> oldOrders
+                        .produce(Attempt.Content.idempotent("other " + i, 100 + i, 0))
+                        .awaitAcknowledged());
+        old.runFor(ofSeconds(30));
+        SimulatedPartition orders = restore();
+
+        deliver(orders, 0);
+
+        assertThat(Remains.readAll(orders)).hasSize(1 + 2 * MAX_PRODUCERS);
+    }
+
+    private void moveOrders() {
+        oldOrders.moveTo(old.createTopic("shop.others", 8, Map.of()).stream()
+                .mapToInt(SimulatedPartition::journal)
+                .filter(journal -> journal != oldOrders.journal())
+                .findFirst()
+                .orElseThrow());
     }
 
     /** Each backup is made while the producer's latest batches have yet to be uploaded. */

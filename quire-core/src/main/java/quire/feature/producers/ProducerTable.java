@@ -115,15 +115,10 @@ final class ProducerTable {
 
     /** Up to {@code most} of a piece's producers, least recently heard from first. It doesn't go through other pieces' rows. */
     <T> List<T> producersOf(long pieceId, int most, BiFunction<Long, ProducerHistory, T> describe) {
-        return producersOf(pieceId, Long.MIN_VALUE, most, describe);
-    }
-
-    /** The same for those that have written since a journal time. */
-    <T> List<T> producersOf(long pieceId, long sinceMillis, int most, BiFunction<Long, ProducerHistory, T> describe) {
         var rows = new IntArrayList();
         chains.visit(pieceId, slot -> {
             int row = slots[slot] - 1;
-            if (words[row + PARTITION] == pieceId && words[row + TIME] >= sinceMillis && isCurrent(row)) {
+            if (words[row + PARTITION] == pieceId && isCurrent(row)) {
                 rows.add(row);
             }
             return rows.size() < most;

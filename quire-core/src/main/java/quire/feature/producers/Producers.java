@@ -152,11 +152,8 @@ public final class Producers implements JournalStateMachine {
     public void backUpPieces(Departures pieces) {
         long nowMillis = pieces.nowMillis();
         for (long pieceId : pieces.pieceIds()) {
-            List<ProducerRow> rows = table.producersOf(
-                    pieceId,
-                    nowMillis - SavedProducers.LONGEST_SILENCE_MILLIS,
-                    MAX_PER_HANDOFF,
-                    (id, history) -> history.toHandOff(id, nowMillis));
+            List<ProducerRow> rows =
+                    table.producersOf(pieceId, MAX_PER_HANDOFF, (id, history) -> history.toHandOff(id, nowMillis));
             if (!rows.isEmpty()) {
                 SavedProducers.write(rows, pieces.section(pieceId));
             }

@@ -1,6 +1,5 @@
 package quire.feature.producers;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import quire.model.codec.ByteWriter;
@@ -10,9 +9,6 @@ import quire.model.entry.Section;
  * Producers' rows in a backup, by which a restored partition recognises retries. They are laid out as in a handoff, but name no archive.
  */
 public final class SavedProducers {
-    /** One that has been silent for longer is left out, or a backup would repeat a day's short-lived producers every few minutes. */
-    static final long LONGEST_SILENCE_MILLIS = Duration.ofHours(1).toMillis();
-
     private SavedProducers() {}
 
     static ByteWriter write(List<ProducerRow> rows, ByteWriter out) {
@@ -20,7 +16,7 @@ public final class SavedProducers {
         return out;
     }
 
-    /** A piece's sections, for a backup that has only these of its offsets. A row that named another batch would confirm a lost one. */
+    /** A piece's sections, with only the batches at these offsets. A row that named a later one would confirm a lost batch. */
     public static List<Section> cutTo(long from, long to, List<Section> sections) {
         return sections.stream()
                 .flatMap(section ->

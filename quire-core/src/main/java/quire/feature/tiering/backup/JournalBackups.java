@@ -267,7 +267,8 @@ final class JournalBackups {
         var listing = new PieceListing(
                 journal.replica().state(),
                 node.cluster().catalog(),
-                id -> uploads.untieredSinceMillis(journal.id(), id));
+                id -> uploads.untieredSinceMillis(journal.id(), id),
+                node.cluster().versions().allows(2));
         return listOn(listing, log, () -> save(listing, version, ledAtMillis));
     }
 

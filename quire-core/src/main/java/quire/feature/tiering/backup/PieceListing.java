@@ -32,8 +32,14 @@ public final class PieceListing {
     /**
      * @param whole the piece up to its end, whether or not that is in the bucket
      * @param untieredSinceMillis no batch that waits for its upload is older, by those settings of the topic
+     * @param firstNamedOffset producers' rows name no batch before it
      */
-    public record Listed(SavedPiece whole, @Nullable Topic topic, Tiers.TieredEnd tiered, long untieredSinceMillis) {
+    public record Listed(
+            SavedPiece whole,
+            @Nullable Topic topic,
+            Tiers.TieredEnd tiered,
+            long untieredSinceMillis,
+            long firstNamedOffset) {
         PieceKey key() {
             return new PieceKey(whole.id(), whole.bornMillis());
         }
@@ -66,7 +72,7 @@ public final class PieceListing {
                     whole.piece(),
                     extent,
                     bytesEver,
-                    SavedProducers.cutTo(all.startOffset(), end, whole.sections()));
+                    SavedProducers.cutTo(firstNamedOffset, end, whole.sections()));
         }
 
         long bytesBeforeStart() {
@@ -77,13 +83,20 @@ public final class PieceListing {
     private final JournalState state;
     private final Catalog catalog;
     private final LongUnaryOperator untieredSinceMillis;
+    private final boolean namesEarlierPieces;
     private final Iterator<Partition> unvisited;
     private final Long2ObjectMap<Listed> listed;
     private final Long2ObjectMap<Partition> cleaned = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet due = new LongLinkedOpenHashSet();
     private final LongConsumer watcher = due::add;
 
-    public PieceListing(JournalState state, Catalog catalog, LongUnaryOperator untieredSinceMillis) {
+    /**
+     * @param namesEarlierPieces whether producers' rows may name batches that another journal's backup may lack. Those then lie in gaps,
+     *     which release 0.2.0 would overlook.
+     */
+    public PieceListing(
+            JournalState state, Catalog catalog, LongUnaryOperator untieredSinceMillis, boolean namesEarlierPieces) {
+        this.namesEarlierPieces = namesEarlierPieces;
         this.state = state;
         this.catalog = catalog;
         this.untieredSinceMillis = untieredSinceMillis;
@@ -129,7 +142,8 @@ public final class PieceListing {
                         whole,
                         catalog.topicOfPartition(PieceIds.partitionOf(id)),
                         state.machine(Tiers.TYPE).endOf(id),
-                        untieredSinceMillis.applyAsLong(id)));
+                        untieredSinceMillis.applyAsLong(id),
+                        namesEarlierPieces ? 0 : piece.startOffset()));
     }
 
     public Collection<Listed> pieces() {
