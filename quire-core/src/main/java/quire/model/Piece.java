@@ -91,9 +91,10 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
      * Lists cleaned copies in place of all that lies before their end. What they don't cover of that becomes gaps.
      *
      * @param start the partition's, which may have moved into them while they were written, but not past them
+     * @param startEpoch the leader epoch at that start
      * @param remainders what is left of an earlier piece in which they end
      */
-    public Piece withCopies(List<SealedPiece> copies, long start, List<SealedPiece> remainders) {
+    public Piece withCopies(List<SealedPiece> copies, long start, int startEpoch, List<SealedPiece> remainders) {
         long end = copies.getLast().endOffset();
         List<SealedPiece> rows = new ArrayList<>();
         OffsetGaps around = gaps.from(end);
@@ -103,7 +104,8 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
             if (from >= copy.endOffset()) {
                 rows.add(copy.emptied());
             } else {
-                rows.add(copy.cutAt(from, copy.retainedBytes(), copy.oldestMillis(), copy.startEpoch()));
+                int epoch = from == copy.startOffset() ? copy.startEpoch() : Math.max(copy.startEpoch(), startEpoch);
+                rows.add(copy.cutAt(from, copy.retainedBytes(), copy.oldestMillis(), epoch));
                 around = around.with(covered, from);
                 covered = copy.endOffset();
             }

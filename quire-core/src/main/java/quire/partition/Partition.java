@@ -127,7 +127,8 @@ public final class Partition implements PieceView {
     }
 
     void listCopies(List<SealedPiece> copies, List<SealedPiece> remainders) {
-        piece = piece.withCopies(copies, firstRetainedOffset(), remainders);
+        int firstEpoch = piece.oldestRetained() instanceof SealedPiece oldest ? oldest.startEpoch() : startEpoch;
+        piece = piece.withCopies(copies, firstRetainedOffset(), firstEpoch, remainders);
         forgetLimit();
     }
 

@@ -8,9 +8,19 @@ import quire.model.entry.SealedPiece;
 
 class PieceTest {
     @Test
+    void aCopyThatWasTrimmedWhileItWasWrittenStartsInTheEpochOfWhatIsLeft() {
+        var first = new SealedPiece(-1, 0, 0, 46, 1132, 0, 0, 1, 4);
+        var second = new SealedPiece(-2, 0, 46, 90, 1000, 0, 0, 5, 5);
+
+        Piece swapped = Piece.FIRST.withCopies(List.of(first, second), 11, 3, List.of());
+
+        assertThat(swapped.history()).extracting(SealedPiece::startEpoch).containsExactly(3, 5);
+    }
+
+    @Test
     void aCopyThatProvesSmallerAtTheSameStartIsFreedAgain() {
         var copy = new SealedPiece(-1, 0, 0, 46, 1132, 0, 0, 1, 1);
-        Piece swapped = Piece.FIRST.withCopies(List.of(copy), 11, List.of());
+        Piece swapped = Piece.FIRST.withCopies(List.of(copy), 11, 1, List.of());
         SealedPiece confirmed = swapped.unfreed().getFirst().freed();
 
         Piece measured = swapped.trimmedTo(confirmed).trimmedTo(confirmed.cutAt(11, 642, 0, 1));
