@@ -1,5 +1,5 @@
 # A node with an expired certificate kept getting new clients
-<!-- index: Security | It led nothing, but Metadata and the door still offered it, and Java takes the handshake for fatal -->
+<!-- index: Security and isolation | It led nothing, but Metadata and the door still offered it, and Java takes the handshake for fatal -->
 
 An independent test of the operator's tools let one node's certificate expire behind the door. Six of twelve new Java producers failed a `send` with `SslAuthenticationException`. `quire queue list` and the sound nodes' consoles failed too. A dead node does none of that.
 

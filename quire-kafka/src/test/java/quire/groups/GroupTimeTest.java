@@ -98,6 +98,20 @@ class GroupTimeTest {
     }
 
     @Test
+    void aRedrivesPlaceNeverExpiresWhoeverHasMovedIt() {
+        String place = groups.neighbour("acme", "-redrive");
+        groups.commit(commitRequest(TOPIC, 1, 5).setGroupId(place), 8);
+        pass(Duration.ofDays(3650));
+        awaitExpiryCheck();
+
+        var all = new OffsetFetchRequestData().setGroupId(place).setTopics(null);
+        assertThat(groups.<OffsetFetchResponseData>ask(all, 7).topics())
+                .flatMap(topic -> topic.partitions())
+                .map(partition -> partition.committedOffset())
+                .containsExactly(5L);
+    }
+
+    @Test
     void theLongestRetentionTimeDoesNotWrapAround() {
         groups.commit(commitRequest(TOPIC, 1, 5).setRetentionTimeMs(Long.MAX_VALUE), 2);
         pass(Duration.ofDays(36_500));

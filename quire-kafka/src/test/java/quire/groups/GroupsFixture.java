@@ -257,8 +257,12 @@ final class GroupsFixture implements AutoCloseable {
 
     /** A group of the given tenant that shares {@link #GROUP}'s shard. */
     String neighbour(String tenant) {
+        return neighbour(tenant, "");
+    }
+
+    String neighbour(String tenant, String suffix) {
         return IntStream.iterate(0, number -> number + 1)
-                .mapToObj(number -> tenant + ".group" + number)
+                .mapToObj(number -> tenant + ".group" + number + suffix)
                 .filter(name -> Shards.shardOf(name, topic(InternalTopics.GROUPS)) == shard())
                 .findFirst()
                 .orElseThrow();

@@ -30,6 +30,7 @@ import org.apache.kafka.common.errors.UnknownProducerIdException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.groups.api.OffsetCommitApi;
 import quire.http.ApiException;
 import quire.kafka.batch.MessageCopies;
 import quire.kafka.batch.StoredRecords;
@@ -133,7 +134,7 @@ public final class Redrive {
         Uuid topicId = TopicDetails.describe(admin, topic).topicId();
         boolean isFinished = true;
         try (var reader = new TopicReader(admin, clients, topic, limits);
-                var ledger = new RedriveLedger(admin, clients, group + "-redrive");
+                var ledger = new RedriveLedger(admin, clients, group + OffsetCommitApi.REDRIVE_SUFFIX);
                 var sender = new BatchSender(admin, clients)) {
             Map<TopicPartition, Long> ends = Offsets.at(OffsetSpec.latest(), admin, reader.partitions());
             Map<TopicPartition, Long> starts = Offsets.at(OffsetSpec.earliest(), admin, reader.partitions());
@@ -162,7 +163,7 @@ public final class Redrive {
 
     private @Nullable OffsetAndMetadata savedPlace(Admin admin, TopicPartition partition) throws InterruptedException {
         var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-        return Answers.await(admin.listConsumerGroupOffsets(Map.of(group + "-redrive", wanted))
+        return Answers.await(admin.listConsumerGroupOffsets(Map.of(group + OffsetCommitApi.REDRIVE_SUFFIX, wanted))
                         .partitionsToOffsetAndMetadata())
                 .get(partition);
     }

@@ -38,6 +38,9 @@ import quire.model.metadata.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
 public final class OffsetCommitApi {
+    /** Ends the name of the group that keeps a redrive's place. If that expired, dead letters would be written back twice. */
+    public static final String REDRIVE_SUFFIX = "-redrive";
+
     /** As good as for ever. The library adds it to the time, and a sum that wrapped around would be due at once. */
     private static final long MAX_RETENTION_MILLIS = Long.MAX_VALUE / 2;
 
@@ -75,7 +78,10 @@ public final class OffsetCommitApi {
             return WatchedFuture.completedFuture(
                     OffsetCommitRequest.getErrorResponse(request, Errors.COORDINATOR_NOT_AVAILABLE));
         }
-        request.setRetentionTimeMs(Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
+        request.setRetentionTimeMs(
+                request.groupId().endsWith(REDRIVE_SUFFIX)
+                        ? MAX_RETENTION_MILLIS
+                        : Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
         if (!RequestLimits.isGroupId(request.groupId())) {
             return WatchedFuture.completedFuture(
                     OffsetCommitRequest.getErrorResponse(request, Errors.INVALID_GROUP_ID));
