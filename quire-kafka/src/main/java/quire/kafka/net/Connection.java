@@ -17,11 +17,7 @@ import quire.kafka.net.share.LoopTime;
 import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.spec.OnDisconnect;
-import quire.model.RequestCancellation;
 import quire.model.WatchedFuture;
-import quire.pacing.LateBytes;
-import quire.pacing.SocketCancellation;
-import quire.pacing.TcpInfo;
 
 /**
  * One client. Its requests take effect in the order sent, since each starts only when those before it have finished. The
@@ -37,31 +33,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final long TURN_NANOS = 500_000;
     /** Memory is set aside for a frame only once this much has come, so that a bare length reserves nothing. */
     static final int EARNEST_BYTES = 4096;
-    /** How long a stalled client keeps memory that others need. */
-    private static final int SCARCE_STALL_SECONDS = 3;
-
-    /** The default of Java clients' {@code connections.max.idle.ms}. They notice it up to a few seconds late. */
-    private static final int CLIENTS_IDLE_SECONDS = 540;
-
-    /** A client that sends a request, or reads a reply, more slowly than this is stalling. */
-    private static final int LEAST_BYTES_PER_SECOND = 4096;
-
-    /** How many times as fast a huge request must come while others wait for its turn. */
-    private static final int HUGE_REQUEST_HASTE = 128;
-
-    /** A quota may be raised while its debt is being paid. */
-    static final int RECHECK_QUOTA_MILLIS = 1000;
-
-    private static final int RECHECK_REPLIES_MILLIS = 50;
-
-    /** A heartbeat may be stuck behind a paused request. They are usually 3 s apart, and a session may be as short as 6 s. */
-    private static final int MEMBERS_PAUSE_MILLIS = 2000;
-
-    /** A client is no likelier to give up in a shorter wait than during a commit. */
-    private static final int NOTICEABLE_WAIT_MILLIS = 10;
-
-    /** Also what is assumed behind a front door, or if the kernel doesn't tell. */
-    private static final int LONGEST_ROUND_TRIP_MILLIS = 100;
 
     /** Longer than a stock producer's back-off. */
     private static final int SPARED_SECONDS = 4;
@@ -79,7 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         STARTED,
         NEEDS_BYTES,
         BLOCKED,
-        /** The same, and what is behind a request will decide whether it is carried out. See {@link #presence}. */
+        /** The same, and what is behind a request will decide whether it is carried out. See {@link HangUpWatch#presence}. */
         BLOCKED_IN_DOUBT
     }
 
@@ -90,6 +61,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     final ClientSession visitor;
     final ConnectionAllowance allowance;
+    final HangUpWatch hangUps;
     /** See {@code RequestContext.clientSoftware}. */
     volatile String software = "";
 
@@ -106,9 +78,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final RequestBuffer inbox;
     private final RequestReader intake;
     private final ResponseQueue outbox;
-    private final LongPollTimers.Alarm throttleAlarm = new LongPollTimers.Alarm(this::attendSoon);
+    private final StallWatch stalls;
+    private final Throttle throttle;
     private final TinyRecordGate gate = new TinyRecordGate(this);
-    private final LateBytes lateBytes = new LateBytes(System.nanoTime());
     private final Runnable attend = this::attend;
     /** Whose {@link #share} it is. A login changes it. */
     private Caller caller;
@@ -119,15 +91,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean attentionDue;
     /** An unfinished request has asked that no later one start. */
     private boolean held;
-
-    /** The last request began in {@link quire.kafka.Doubt}, so it may wait and try again. None may overtake it. */
-    private boolean mayBeRepeated;
-
-    /** When we began to wait for the client to send its next request, or the rest of it. Progress brings it forward. */
-    private long waitingSinceSeconds;
-
-    /** Progress that doesn't yet amount to a second. */
-    private long uncreditedBytes;
 
     /** What is charged to its tenant for the writes that it left behind. */
     private long leftoverBytes;
@@ -147,7 +110,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         inbox = new RequestBuffer(loop.allocator());
         intake = new RequestReader(this, inbox);
         outbox = new ResponseQueue(channel, loop, share.replies(), this::attendSoon);
-        waitingSinceSeconds = loop.seconds();
+        stalls = new StallWatch(loop, inbox, intake, outbox);
+        hangUps = new HangUpWatch(channel, this, inbox, outbox);
+        throttle = new Throttle(this);
         ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
         if (tls != null) {
             channel.pipeline().addBefore(tls.name(), null, gate);
@@ -167,21 +132,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             bytes.release();
             return;
         }
-        lateBytes.arrived(System.nanoTime(), inbox.size() > 0);
-        if (inbox.size() == 0) {
-            waitingSinceSeconds = loop.seconds();
-        } else if (!intake.holdsOverdraftThatOthersAwait()) {
-            credit(bytes.readableBytes() / (intake.holdsTurnThatOthersAwait() ? HUGE_REQUEST_HASTE : 1));
-        }
+        hangUps.bytesArrived();
+        stalls.arrived(bytes.readableBytes());
         inbox.add(bytes);
         startRequests();
-    }
-
-    /** Never beyond the present, so that a quick start doesn't pay for a long stall. */
-    private void credit(int bytes) {
-        uncreditedBytes += bytes;
-        waitingSinceSeconds = Math.min(loop.seconds(), waitingSinceSeconds + uncreditedBytes / LEAST_BYTES_PER_SECOND);
-        uncreditedBytes %= LEAST_BYTES_PER_SECOND;
     }
 
     @Override
@@ -191,8 +145,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         loop.shares.leave(caller.tenant());
         outbox.clientLeft();
         visitor.left();
-        long idleSeconds = loop.seconds() - waitingSinceSeconds;
-        if (idleSeconds >= CLIENTS_IDLE_SECONDS - 3 && idleSeconds <= CLIENTS_IDLE_SECONDS + 10) {
+        if (stalls.hasIdledAsLongAsClientsDo()) {
             intake.forEachEndpoint(Endpoint::onClosedAsIdle);
         }
         intake.forEachEndpoint(Endpoint::closed);
@@ -210,34 +163,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Any thread may ask. */
     boolean isConnected() {
         return channel.isActive();
-    }
-
-    /** For the request that is about to start, and has left the inbox. */
-    RequestCancellation presence(ApiRoute route) {
-        RequestCancellation socket = new SocketCancellation(channel);
-        if (!route.doesHarmLate() || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)) {
-            return socket;
-        }
-        var doubt = new ConnectionDoubt(loop, lateBytes, silentFrom, socket, () -> mayHideHangUp(route));
-        mayBeRepeated = !doubt.settleIfDue();
-        return doubt;
-    }
-
-    /** Runs the task when the kernel should know of a hang-up, even one that is stuck behind unread requests. A reply must be due. */
-    void probeClient(Runnable task) {
-        outbox.sendFirstByteAhead();
-        long millis = TcpInfo.roundTripMicros(channel)
-                .filter(_ -> client.equals(channel.remoteAddress()))
-                .map(micros -> 2 + 2L * micros / 1000)
-                .orElse(Long.MAX_VALUE);
-        var _ = loop.after((int) Math.min(millis, LONGEST_ROUND_TRIP_MILLIS), task);
-    }
-
-    /** Whether we have stopped reading, so that a hang-up can be stuck behind the rest. */
-    private boolean mayHideHangUp(ApiRoute route) {
-        // Consumers do send large look-ups of offsets behind their commits and joins, but those fill no socket.
-        return inbox.size() >= EARNEST_BYTES
-                && inbox.hasBulk(route.key(), route.onDisconnect() == OnDisconnect.CANCEL_FOR_CONSUMER);
     }
 
     /** Whether it is reading, and has no whole request that waits to start. */
@@ -338,9 +263,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         if (!intake.hasReservation() && !mayBegin(lane)) {
             intake.stopWaiting();
-            boolean inDoubt =
-                    mayBeRepeated || (whole && route.doesHarmLate() && lateBytes.startOfLastSilence() != null);
-            return inDoubt ? Progress.BLOCKED_IN_DOUBT : Progress.BLOCKED;
+            return hangUps.isInDoubt(route, whole) ? Progress.BLOCKED_IN_DOUBT : Progress.BLOCKED;
         }
         if (share.time() instanceof LoopTime time && whole && time.mustWait(attend)) {
             return Progress.BLOCKED;
@@ -370,8 +293,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             share = loop.shares.join(caller.tenant());
             outbox.moveTo(share.replies());
         }
-        waitingSinceSeconds = loop.seconds();
-        mayBeRepeated = mayBeRepeated && outbox.busyLane() != null;
+        stalls.restart();
+        boolean mayBeRepeated = hangUps.mayRepeatLastRequest();
         return !held
                 && !awaitsAnotherApi(lane)
                 && !mayBeRepeated
@@ -390,22 +313,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return true;
     }
 
-    /**
-     * Returns true if the lane is paused, or the tenant is over a quota or has too many replies unread. Some clients ignore
-     * the throttle time in replies, so a quota is enforced by leaving requests unread.
-     */
     private boolean throttle(ApiChannel lane) {
-        // Strangers have one share between them, and must not be able to stop each other's logins.
-        boolean repliesPileUp = allowance.isTenants() && share.replies().isFull();
-        int pauseMillis = lane.pauseMillisLeft(intake.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
-        int waitMillis =
-                repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, lane.route.waitMillis(allowance));
-        if (waitMillis > 0) {
-            loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
-            lane.wasLeftUnread |= waitMillis >= NOTICEABLE_WAIT_MILLIS;
+        boolean mustWait = throttle.holds(lane);
+        if (mustWait) {
             dropIfAbandoned();
         }
-        return waitMillis > 0;
+        return mustWait;
     }
 
     private void keepLeftoversOrDrop() {
@@ -435,7 +348,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void finished(InFlightRequest exchange) {
         if (inbox.size() == 0) {
-            waitingSinceSeconds = loop.seconds();
+            stalls.restart();
         }
         outbox.finished(exchange);
         attendSoon();
@@ -485,22 +398,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Asked once a second. */
     boolean isOverdue() {
-        if (visitor.mustLeave()) {
-            return true;
-        }
-        long stall = loop.config.limits().stallTimeout().toSeconds();
-        long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
-        if (outbox.secondsSlowerThan(LEAST_BYTES_PER_SECOND) > stall
-                || (share.replies().isExhausted() && outbox.stalledSeconds() > scarceStall)) {
-            return true;
-        }
-        long waited = loop.seconds() - waitingSinceSeconds;
-        if (inbox.size() == 0) {
-            return outbox.isEmpty()
-                    && waited > loop.config.limits().idleTimeout().toSeconds()
-                    && !intake.expectsSilence();
-        }
-        boolean inTheWay = intake.holdsMemoryThatOthersAwait();
-        return progress == Progress.NEEDS_BYTES && waited > (inTheWay ? scarceStall : stall);
+        return visitor.mustLeave() || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share);
     }
 }

@@ -60,7 +60,7 @@ public final class InFlightRequest {
         this.demand = demand;
         this.memory = memory;
         share = connection.share();
-        presence = connection.presence(lane.route);
+        presence = connection.hangUps.presence(lane.route);
         wasLeftUnread = lane.wasLeftUnread;
         admittedDebtMillis = allowance().chargeRequest(header.apiKey(), demand.frameBytes(), demand.items());
     }
@@ -120,7 +120,7 @@ public final class InFlightRequest {
 
     /** For a write that wants a reply, and whose client may have given up unseen. If so, the connection is closed instead. */
     public void ifClientStillWaits(Runnable task) {
-        connection.probeClient(guarded(() -> {
+        connection.hangUps.probeClient(guarded(() -> {
             if (presence.isGone()) {
                 allowance().refundWrite(demand.frameBytes());
                 giveUp("it left while its tenant was over its quota");
@@ -352,7 +352,7 @@ public final class InFlightRequest {
             loop().alarms()
                     .set(
                             new LongPollTimers.Alarm(() -> afterDebt(task)),
-                            Math.min(waitMillis, Connection.RECHECK_QUOTA_MILLIS));
+                            Math.min(waitMillis, Throttle.RECHECK_QUOTA_MILLIS));
         }
     }
 

@@ -1,0 +1,76 @@
+package quire.kafka.net;
+
+import io.netty.channel.socket.SocketChannel;
+import java.net.InetSocketAddress;
+import quire.kafka.spec.OnDisconnect;
+import quire.model.RequestCancellation;
+import quire.pacing.LateBytes;
+import quire.pacing.SocketCancellation;
+import quire.pacing.TcpInfo;
+
+/** Finds out whether one connection's client has given up on a request, though its hang-up has yet to be read. */
+final class HangUpWatch {
+    /** Also what is assumed behind a front door, or if the kernel doesn't tell. */
+    private static final int LONGEST_ROUND_TRIP_MILLIS = 100;
+
+    private final SocketChannel channel;
+    private final InetSocketAddress client;
+    private final Loop loop;
+    private final RequestBuffer inbox;
+    private final ResponseQueue outbox;
+    private final LateBytes lateBytes = new LateBytes(System.nanoTime());
+
+    /** The last request began in {@link quire.kafka.Doubt}, so it may wait and try again. None may overtake it. */
+    private boolean mayBeRepeated;
+
+    HangUpWatch(SocketChannel channel, Connection connection, RequestBuffer inbox, ResponseQueue outbox) {
+        this.channel = channel;
+        client = connection.client;
+        loop = connection.loop;
+        this.inbox = inbox;
+        this.outbox = outbox;
+    }
+
+    /** Before they are added to the inbox. */
+    void bytesArrived() {
+        lateBytes.arrived(System.nanoTime(), inbox.size() > 0);
+    }
+
+    boolean mayRepeatLastRequest() {
+        mayBeRepeated = mayBeRepeated && outbox.busyLane() != null;
+        return mayBeRepeated;
+    }
+
+    /** For a request that can't start yet. Whether what is behind it will decide if it, or the last one, is carried out. */
+    boolean isInDoubt(ApiRoute route, boolean whole) {
+        return mayBeRepeated || (whole && route.doesHarmLate() && lateBytes.startOfLastSilence() != null);
+    }
+
+    /** For the request that is about to start, and has left the inbox. */
+    RequestCancellation presence(ApiRoute route) {
+        RequestCancellation socket = new SocketCancellation(channel);
+        if (!route.doesHarmLate() || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)) {
+            return socket;
+        }
+        var doubt = new ConnectionDoubt(loop, lateBytes, silentFrom, socket, () -> mayHideHangUp(route));
+        mayBeRepeated = !doubt.settleIfDue();
+        return doubt;
+    }
+
+    /** Runs the task when the kernel should know of a hang-up, even one that is stuck behind unread requests. A reply must be due. */
+    void probeClient(Runnable task) {
+        outbox.sendFirstByteAhead();
+        long millis = TcpInfo.roundTripMicros(channel)
+                .filter(_ -> client.equals(channel.remoteAddress()))
+                .map(micros -> 2 + 2L * micros / 1000)
+                .orElse(Long.MAX_VALUE);
+        var _ = loop.after((int) Math.min(millis, LONGEST_ROUND_TRIP_MILLIS), task);
+    }
+
+    /** Whether we have stopped reading, so that a hang-up can be stuck behind the rest. */
+    private boolean mayHideHangUp(ApiRoute route) {
+        // Consumers do send large look-ups of offsets behind their commits and joins, but those fill no socket.
+        return inbox.size() >= Connection.EARNEST_BYTES
+                && inbox.hasBulk(route.key(), route.onDisconnect() == OnDisconnect.CANCEL_FOR_CONSUMER);
+    }
+}
