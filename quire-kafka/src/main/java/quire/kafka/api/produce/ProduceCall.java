@@ -3,9 +3,7 @@ package quire.kafka.api.produce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -26,10 +24,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.InFlightRequest;
-import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
-import quire.model.entry.CommittedBatch;
-import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Versions;
 
@@ -41,7 +36,6 @@ import quire.model.metadata.Versions;
  * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
-    private static final int ORIGINAL_WAIT_MILLIS = 2000;
     private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
     private final InFlightRequest exchange;
@@ -317,16 +311,7 @@ final class ProduceCall {
         if (!wantsReply || batch.producerId() >= 0 || !write.client.rewindsAfterRefusal()) {
             return false;
         }
-        session.noteGatedWrite(exchange, topic.number());
-        Route route = directory.catalog().routeOf(topic, write.partition.index());
-        int epoch =
-                route.clientEpoch(directory.topology().journal(route.journal()).epoch());
-        boolean hasJustArrived = directory.hasJustArrived(route);
-        Supplier<CompletableFuture<Void>> oldLeader =
-                () -> directory.whenNodesHaveAnswered(directory.oldLeadersOf(route), topic.number());
-        return hasJustArrived && directory.isStillArriving(route)
-                ? !session.gate.admitsEarly(route.partitionId(), epoch, oldLeader)
-                : !session.gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);
+        return !session.gateAdmits(exchange, topic, write.partition.index(), batch);
     }
 
     private void holdOthersBack() {
@@ -344,29 +329,10 @@ final class ProduceCall {
         });
     }
 
-    /**
-     * Reads a repeat's original, which is no larger than the repeat was. The answer goes without its time if it has been deleted
-     * or can't be read soon. On the engine's thread.
-     */
+    /** On the engine's thread. */
     void lookUpAppendTime(PartitionWrite write, Topic topic, long offset) {
         unfinished.incrementAndGet();
-        exchange.loop().execute(() -> {
-            CompletableFuture<List<CommittedBatch>> read =
-                    directory.locate(write.partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here
-                                    && here.topic().number() == topic.number()
-                            ? here.journal().readForWrite(topic, here.route(), offset, 1)
-                            : WatchedFuture.completedFuture(List.of());
-            read.orTimeout(ORIGINAL_WAIT_MILLIS, TimeUnit.MILLISECONDS).whenComplete((batches, _) -> {
-                // A read skips a gap in the offsets, so what it finds may be a later batch.
-                if (batches != null
-                        && !batches.isEmpty()
-                        && batches.getFirst().bytes().baseOffset() == offset) {
-                    write.answer.setLogAppendTimeMs(BatchRewriter.appendTimeOf(
-                            batches.getFirst().bytes().array()));
-                }
-                appendEnded();
-            });
-        });
+        exchange.loop().execute(() -> OriginalAppendTime.lookUp(directory, write, topic, offset, this::appendEnded));
     }
 
     /** On any thread. */

@@ -3,6 +3,7 @@ package quire.kafka.api.produce;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.ProducerConnection;
@@ -14,14 +15,18 @@ import quire.kafka.compat.ClientProfile;
 import quire.kafka.compat.RetryGate;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.RequestBacklog;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
 
 /** What one connection's Produce requests share, to keep their order through refusals. For its loop's thread only. */
 final class ProducerSession {
     private static final int MAX_GATED_TOPICS = 1024;
 
     final Resends<PartitionRef> resends;
-    final RetryGate gate = new RetryGate(System::nanoTime);
 
+    private final RetryGate gate = new RetryGate(System::nanoTime);
+    private final PartitionLocator directory;
     private final GatedWriters gated;
     private final WriteReceipts receipts;
     private final ForwarderWaits waits;
@@ -37,10 +42,25 @@ final class ProducerSession {
         waits = new ForwarderWaits(directory, forwarded);
         resends = new Resends<>(System::nanoTime, room);
         this.gated = gated;
+        this.directory = directory;
+    }
+
+    /** False if the batch may have overtaken one that the partition's old leader refused. */
+    boolean gateAdmits(InFlightRequest exchange, Topic topic, int partition, BatchBytes batch) {
+        noteGatedWrite(exchange, topic.number());
+        Route route = directory.catalog().routeOf(topic, partition);
+        int epoch =
+                route.clientEpoch(directory.topology().journal(route.journal()).epoch());
+        boolean hasJustArrived = directory.hasJustArrived(route);
+        Supplier<CompletableFuture<Void>> oldLeader =
+                () -> directory.whenNodesHaveAnswered(directory.oldLeadersOf(route), topic.number());
+        return hasJustArrived && directory.isStillArriving(route)
+                ? gate.admitsEarly(route.partitionId(), epoch, oldLeader)
+                : gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);
     }
 
     /** From now on, the topic's next leader waits for this connection's answers. */
-    void noteGatedWrite(InFlightRequest exchange, long topic) {
+    private void noteGatedWrite(InFlightRequest exchange, long topic) {
         if (exchange.isAbandoned() || !gatedTopics.addAndMoveToLast(topic)) {
             return;
         }
