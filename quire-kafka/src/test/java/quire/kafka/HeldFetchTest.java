@@ -11,9 +11,11 @@ import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
@@ -98,6 +100,52 @@ class HeldFetchTest {
         client.call(HEARTBEAT, HeartbeatResponseData.class);
 
         assertThat(oweTwentySeconds().throttleTimeMs()).isZero();
+    }
+
+    /** Sarama sends its heartbeat only once its fetch has been answered. */
+    @Test
+    void aMembersFetchDoesNotWaitOutADebtThoughNoHeartbeatComesBehindIt() {
+        client.call(HEARTBEAT, HeartbeatResponseData.class);
+        oweTwentySeconds();
+
+        FetchResponseData reply = client.call(Requests.fetch(orders, 0), FetchResponseData.class);
+
+        assertThat(Requests.values(reply)).isEmpty();
+    }
+
+    @Test
+    void aDebtOfRequestsHoldsUpNeitherAHeartbeatNorWhatIsAheadOfIt() {
+        client.call(HEARTBEAT, HeartbeatResponseData.class);
+        ConnectionAllowance other = oweTwentySecondsOfRequests();
+
+        for (int i = 0; i < 20; i++) {
+            client.send(Requests.fetch(orders, 0).setMaxWaitMs(0));
+        }
+        client.send(HEARTBEAT);
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(client.receive(FetchResponseData.class).throttleTimeMs()).isZero();
+        }
+        assertThat(client.receive(HeartbeatResponseData.class).throttleTimeMs()).isZero();
+        assertThat(other.waitMillis(ApiKeys.FETCH)).as("the debt that is left").isGreaterThan(2000);
+    }
+
+    @Test
+    void aMembersRequestDoesNotWaitOutADebtOfRequestsThoughNoHeartbeatComesBehindIt() {
+        client.call(HEARTBEAT, HeartbeatResponseData.class);
+        ConnectionAllowance other = oweTwentySecondsOfRequests();
+
+        client.call(Requests.fetch(orders, 0).setMaxWaitMs(0), FetchResponseData.class);
+
+        assertThat(other.waitMillis(ApiKeys.FETCH)).as("the debt that is left").isGreaterThan(2000);
+    }
+
+    private ConnectionAllowance oweTwentySecondsOfRequests() {
+        node.setQuotas("acme", Map.of(Quota.REQUESTS, 1L));
+        var other = new ConnectionAllowance(node.server.accounts());
+        other.tryConnect("acme");
+        other.chargeItems(100_000);
+        return other;
     }
 
     @Test

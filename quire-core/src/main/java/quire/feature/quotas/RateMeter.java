@@ -17,6 +17,17 @@ public final class RateMeter {
     /** Clients give up on a request after 30 s, and one batch or search can be worth hours of a small quota. */
     static final int MAX_DEBT_SECONDS = 20;
 
+    /** An advance is paid before its producer sends again, and Java's gives its messages up after 120 s. */
+    private static final int MAX_ADVANCE_SECONDS = 90;
+
+    /** Only the last request of an advance can lead beyond this. */
+    private static final int MAX_WHOLE_DEBT_SECONDS = MAX_ADVANCE_SECONDS + MAX_DEBT_SECONDS;
+
+    /** An advance comes all at once, which other tenants must not feel. These are a few seconds of the default quotas. */
+    private static final int MAX_ADVANCE_BYTES = 128 << 20;
+
+    private static final int MAX_ADVANCE_REQUESTS = 10_000;
+
     /**
      * A report is due at half a second's worth of an equal share. What stays below that for so long is never reported, which
      * over all nodes is a tenth of the rate at most.
@@ -61,6 +72,25 @@ public final class RateMeter {
         long perSecond = perSecond(nowNanos);
         bucket.spend(amount, perSecond, nowNanos);
         bucket.forgiveBeyond(MAX_DEBT_SECONDS, perSecond);
+        noteForReport(amount, nowNanos);
+    }
+
+    /** Whether a request that can't wait for the debt may {@linkplain #spendInAdvance go ahead}. */
+    public synchronized boolean hasRoomForAdvance(long nowNanos) {
+        long perSecond = perSecond(nowNanos);
+        int most = quota == Quota.REQUESTS ? MAX_ADVANCE_REQUESTS : MAX_ADVANCE_BYTES;
+        return bucket.advance(perSecond, nowNanos) < Math.min(most, (double) MAX_ADVANCE_SECONDS * perSecond);
+    }
+
+    /** See {@link TokenBucket}. */
+    public synchronized void spendInAdvance(long amount, long nowNanos) {
+        long perSecond = perSecond(nowNanos);
+        double room = (double) MAX_WHOLE_DEBT_SECONDS * Math.max(perSecond, 1) + bucket.credit(perSecond, nowNanos);
+        bucket.spendInAdvance((long) Math.clamp(room, 0, amount), perSecond, nowNanos);
+        noteForReport(amount, nowNanos);
+    }
+
+    private void noteForReport(long amount, long nowNanos) {
         int nodes = meters.nodes;
         if (limit == Quota.UNLIMITED || nodes == 0) {
             return;
@@ -81,9 +111,14 @@ public final class RateMeter {
         return bucket.credit(perSecond(nowNanos), nowNanos);
     }
 
-    /** How long until the debt is paid; 0 if there is none. */
+    /** How long until the debt is paid, but for advances; 0 if there is none. */
     public synchronized int waitMillis(long nowNanos) {
         return bucket.waitMillis(perSecond(nowNanos), nowNanos);
+    }
+
+    /** The same with advances. */
+    public synchronized int wholeDebtMillis(long nowNanos) {
+        return bucket.wholeDebtMillis(perSecond(nowNanos), nowNanos);
     }
 
     synchronized RateUse takeReport(long nowNanos) {
@@ -94,7 +129,7 @@ public final class RateMeter {
                 unreported,
                 NANOSECONDS.toMillis(nowNanos - windowStartNanos),
                 credit(nowNanos) < perSecond(nowNanos) / 2.0,
-                waitMillis(nowNanos));
+                wholeDebtMillis(nowNanos));
         unreported = 0;
         windowStartNanos = nowNanos;
         isDue = false;
@@ -109,7 +144,8 @@ public final class RateMeter {
     synchronized void accept(RateUse reported, RateShare given, long nowNanos) {
         if (reported.limit() == limit) {
             // This first pays off, at the old share, what the time so far has earned.
-            shareEndsNanos = nowNanos + WINDOW_NANOS + MILLISECONDS.toNanos(waitMillis(nowNanos) + given.repayMillis());
+            shareEndsNanos =
+                    nowNanos + WINDOW_NANOS + MILLISECONDS.toNanos(wholeDebtMillis(nowNanos) + given.repayMillis());
             share = given.perSecond();
         }
     }

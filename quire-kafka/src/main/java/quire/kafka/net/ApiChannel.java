@@ -1,6 +1,7 @@
 package quire.kafka.net;
 
 import java.util.concurrent.TimeUnit;
+import quire.kafka.quota.ConnectionAllowance;
 
 /** One connection's use of one API: its endpoint, and the requests that it has outstanding. */
 final class ApiChannel {
@@ -20,6 +21,11 @@ final class ApiChannel {
 
     boolean isFull() {
         return unanswered >= route.cost().maxUnanswered();
+    }
+
+    /** Whether its next request has waited for a debt, or would have to. */
+    boolean hasMetDebt(ConnectionAllowance allowance) {
+        return wasLeftUnread || route.waitMillis(allowance) > 0;
     }
 
     void pause(long millis) {

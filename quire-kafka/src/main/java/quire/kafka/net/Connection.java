@@ -62,6 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final ClientSession visitor;
     final ConnectionAllowance allowance;
     final HangUpWatch hangUps;
+    final Throttle throttle;
     /** See {@code RequestContext.clientSoftware}. */
     volatile String software = "";
 
@@ -79,7 +80,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final RequestReader intake;
     private final ResponseQueue outbox;
     private final StallWatch stalls;
-    private final Throttle throttle;
     private final TinyRecordGate gate = new TinyRecordGate(this);
     private final Runnable attend = this::attend;
     /** Whose {@link #share} it is. A login changes it. */
@@ -112,7 +112,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         outbox = new ResponseQueue(channel, loop, share.replies(), this::attendSoon);
         stalls = new StallWatch(loop, inbox, intake, outbox);
         hangUps = new HangUpWatch(channel, this, inbox, outbox);
-        throttle = new Throttle(this);
+        throttle = new Throttle(this, inbox);
         ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
         if (tls != null) {
             channel.pipeline().addBefore(tls.name(), null, gate);
@@ -257,12 +257,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return Progress.NEEDS_BYTES;
         }
         ApiChannel lane = intake.laneFor(route);
-        if (state == State.ABANDONED && route.onDisconnect() != OnDisconnect.CARRY_OUT) {
+        if (state == State.ABANDONED && !outlivesItsClient(lane)) {
             intake.skip();
             return Progress.STARTED;
         }
         if (!intake.hasReservation() && !mayBegin(lane)) {
             intake.stopWaiting();
+            if (state == State.ABANDONED && lane.hasMetDebt(allowance)) {
+                keepLeftoversOrDrop();
+            }
             return hangUps.isInDoubt(route, whole) ? Progress.BLOCKED_IN_DOUBT : Progress.BLOCKED;
         }
         if (share.time() instanceof LoopTime time && whole && time.mustWait(attend)) {
@@ -286,6 +289,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return Progress.STARTED;
     }
 
+    /** A client that wanted a reply sends its write again, so that one isn't kept for as long as a debt may last. */
+    private boolean outlivesItsClient(ApiChannel lane) {
+        return lane.route.onDisconnect() == OnDisconnect.CARRY_OUT
+                && (!lane.hasMetDebt(allowance)
+                        || (ProduceHead.of(inbox.frame()) instanceof ProduceHead write && !write.wantsReply()));
+    }
+
     private boolean mayBegin(ApiChannel lane) {
         if (visitor.caller() != caller && isConnected()) {
             loop.shares.leave(caller.tenant());
@@ -300,7 +310,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 && !mayBeRepeated
                 && !lane.isFull()
                 && !outbox.isBacklogged()
-                && !throttle(lane);
+                && !throttle.holds(lane);
     }
 
     /** A long poll is cut short, so that a client which uses one connection for everything doesn't wait it out. */
@@ -311,14 +321,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         busy.endpoint.hurry();
         return true;
-    }
-
-    private boolean throttle(ApiChannel lane) {
-        boolean mustWait = throttle.holds(lane);
-        if (mustWait) {
-            dropIfAbandoned();
-        }
-        return mustWait;
     }
 
     private void keepLeftoversOrDrop() {
@@ -336,13 +338,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (leftoverBytes > 0 && caller.tenant() instanceof String tenant) {
             loop.shares.leftovers().release(tenant, leftoverBytes);
             leftoverBytes = 0;
-        }
-    }
-
-    /** A debt can take any time to pay, so a client that is over its quota must stay for it. */
-    private void dropIfAbandoned() {
-        if (state == State.ABANDONED) {
-            state = State.CLOSED;
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -47,6 +48,7 @@ public final class InFlightRequest {
     private boolean waitsForOtherClients;
     private @Nullable Reply reply;
     private volatile boolean large;
+    private volatile boolean outlivesClient;
 
     InFlightRequest(
             Connection connection,
@@ -111,6 +113,21 @@ public final class InFlightRequest {
     /** Whether its client has gone. Any thread may call this. */
     public boolean isAbandoned() {
         return !connection.isConnected();
+    }
+
+    /** For a write that wants no reply. It goes on waiting for debts when its client has gone. */
+    public void outliveClient() {
+        outlivesClient = true;
+    }
+
+    /** Whether its client has gone, and no longer wants it carried out. Any thread may call this. */
+    public boolean isGivenUp() {
+        return isAbandoned() && !outlivesClient;
+    }
+
+    /** Whether a group's member keeps its session alive over the same connection. */
+    public boolean isFromMember() {
+        return connection.servesAMember();
     }
 
     /** Whether it has waited in its socket for a debt. */
@@ -230,7 +247,7 @@ public final class InFlightRequest {
 
     /** Runs a long check of batches beside the loop. */
     public void inspect(Runnable task) {
-        share.inspector().execute(guarded(task), () -> !isAbandoned() && isInDebtToOthers());
+        share.inspector().execute(guarded(task), () -> !isGivenUp() && isInDebtToOthers());
     }
 
     /** Takes over any {@link PooledRecords} in the response. */
@@ -267,11 +284,9 @@ public final class InFlightRequest {
     }
 
     private void noteRefusals(ApiMessage response, short version, int bytes) {
-        int throttleMillis = debtMillis();
+        int throttleMillis = Math.max(debtMillis(), allowance().repaymentMillis());
         if (throttleMillis > 0) {
-            // A client may send nothing for that long, not even acknowledgements or heartbeats.
-            boolean mustGoOn = header.apiKey() == ApiKeys.SHARE_FETCH || connection.servesAMember();
-            ThrottleNotice.add(response, version, mustGoOn ? lane.route.waitMillis(allowance()) : throttleMillis);
+            ThrottleNotice.add(response, version, silenceMillis(throttleMillis));
             loop().counters.throttled.increment();
         }
         if (allowance().isTenants()) {
@@ -282,6 +297,14 @@ public final class InFlightRequest {
                 notes.noteThrottling(allowance().quotaInDebt(header.apiKey()));
             }
         }
+    }
+
+    /** A client may send nothing for as long as it is told, not even acknowledgements or heartbeats. */
+    private int silenceMillis(int debtMillis) {
+        if (header.apiKey() == ApiKeys.SHARE_FETCH) {
+            return lane.route.waitMillis(allowance());
+        }
+        return isFromMember() && header.apiKey() != ApiKeys.PRODUCE ? 0 : debtMillis;
     }
 
     /** See {@link ClientSession#sendsBareSasl}. */
@@ -345,13 +368,23 @@ public final class InFlightRequest {
 
     /** Runs the task on the loop, once the debt that holds up such requests is paid, or no answer is awaited any more. */
     public void afterDebt(Runnable task) {
-        int waitMillis = isFinished() || isAbandoned() ? 0 : debtMillis();
+        after(this::debtMillis, task);
+    }
+
+    /** The same for a write that has met a debt only now that its topics are known. */
+    public void afterDebt(int timeoutMillis, boolean isIdempotent, Runnable task) {
+        var head = new ProduceHead(!outlivesClient, timeoutMillis, isIdempotent);
+        after(() -> connection.throttle.debtMillis(lane.route, head), task);
+    }
+
+    private void after(IntSupplier wait, Runnable task) {
+        int waitMillis = isFinished() || isGivenUp() ? 0 : wait.getAsInt();
         if (waitMillis == 0) {
             task.run();
         } else {
             loop().alarms()
                     .set(
-                            new LongPollTimers.Alarm(() -> afterDebt(task)),
+                            new LongPollTimers.Alarm(() -> after(wait, task)),
                             Math.min(waitMillis, Throttle.RECHECK_QUOTA_MILLIS));
         }
     }

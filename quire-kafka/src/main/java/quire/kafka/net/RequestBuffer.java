@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -76,6 +77,19 @@ final class RequestBuffer {
         return false;
     }
 
+    /** Whether such a request has begun to arrive. */
+    boolean hasAnyOf(Set<ApiKeys> kinds) {
+        for (long at = bytes.readerIndex();
+                at + PREFIX_BYTES <= bytes.writerIndex();
+                at += LENGTH_BYTES + bytes.getUnsignedInt((int) at)) {
+            short key = bytes.getShort((int) at + LENGTH_BYTES);
+            if (ApiKeys.hasId(key) && kinds.contains(ApiKeys.forId(key))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean hasLength() {
         return size() >= LENGTH_BYTES;
     }
@@ -85,9 +99,9 @@ final class RequestBuffer {
         return Math.max(0, LENGTH_BYTES + frameBytes() - size());
     }
 
-    /** Valid until bytes are next added or dropped. */
+    /** As much of the next frame as has come. Valid until bytes are next added or dropped. */
     ByteBuffer frame() {
-        return bytes.nioBuffer(bytes.readerIndex() + LENGTH_BYTES, frameBytes());
+        return bytes.nioBuffer(bytes.readerIndex() + LENGTH_BYTES, frameBytes() - missingBytes());
     }
 
     void skipFrame() {

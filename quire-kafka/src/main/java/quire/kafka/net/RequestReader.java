@@ -23,8 +23,13 @@ import quire.kafka.screen.ExcessiveRequestException;
 final class RequestReader {
     private static final RequestHeader BARE_SASL = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
 
-    private static final Set<ApiKeys> FROM_MEMBERS = EnumSet.of(
-            ApiKeys.JOIN_GROUP, ApiKeys.HEARTBEAT, ApiKeys.CONSUMER_GROUP_HEARTBEAT, ApiKeys.STREAMS_GROUP_HEARTBEAT);
+    /** What keeps a member in its group. */
+    static final Set<ApiKeys> FROM_MEMBERS = EnumSet.of(
+            ApiKeys.JOIN_GROUP,
+            ApiKeys.HEARTBEAT,
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+            ApiKeys.SHARE_GROUP_HEARTBEAT,
+            ApiKeys.STREAMS_GROUP_HEARTBEAT);
 
     private final Connection connection;
     private final RequestBuffer inbox;

@@ -62,10 +62,10 @@ final class Account {
         return !tenants.idOf(tenant).owns(tenantId);
     }
 
-    synchronized void spendRequests(long count) {
+    synchronized void spendRequests(long count, boolean inAdvance) {
         untakenRequests += count;
         noteChange();
-        owe(Quota.REQUESTS, count);
+        owe(Quota.REQUESTS, count, inAdvance);
     }
 
     /** For the bill alone. */
@@ -95,6 +95,22 @@ final class Account {
     /** Against the quota alone. */
     synchronized void owe(Quota rate, long amount) {
         meter(rate).spend(amount, System.nanoTime());
+    }
+
+    synchronized void owe(Quota rate, long amount, boolean inAdvance) {
+        if (inAdvance) {
+            meter(rate).spendInAdvance(amount, System.nanoTime());
+        } else {
+            owe(rate, amount);
+        }
+    }
+
+    synchronized boolean hasRoomForAdvance(Quota rate) {
+        return meter(rate).hasRoomForAdvance(System.nanoTime());
+    }
+
+    synchronized int wholeDebtMillis(Quota rate) {
+        return meter(rate).wholeDebtMillis(System.nanoTime());
     }
 
     /** See {@link ConnectionAllowance#readRoom}. */

@@ -29,6 +29,10 @@ public final class ConnectionAllowance {
 
     private @Nullable Account reader;
 
+    /** For the request that is next, or has just started. */
+    private volatile Advance advance = Advance.NONE;
+
+    private volatile boolean hasHadAdvanceForWrites;
     private boolean hasChargedArrivingWrite;
     private boolean isHoldingFetch;
     private long fetchHeldUntilNanos;
@@ -89,7 +93,9 @@ public final class ConnectionAllowance {
             awaitsAcknowledgements = false;
         }
         boolean isWrite = key == ApiKeys.PRODUCE;
-        own.spendRequests(1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST));
+        own.spendRequests(
+                1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST),
+                advance.covers(Quota.REQUESTS));
         if (isWrite) {
             chargeArrivingWrite(frameBytes);
             hasChargedArrivingWrite = false;
@@ -101,7 +107,7 @@ public final class ConnectionAllowance {
     public void chargeArrivingWrite(int frameBytes) {
         if (own != null && !hasChargedArrivingWrite) {
             hasChargedArrivingWrite = true;
-            own.owe(Quota.BYTES_IN, frameBytes);
+            own.owe(Quota.BYTES_IN, frameBytes, advance.covers(Quota.BYTES_IN));
         }
     }
 
@@ -121,7 +127,7 @@ public final class ConnectionAllowance {
     /** For items that a reply goes through though its request didn't list them. */
     public void chargeItems(int items) {
         if (own != null && items >= ITEMS_PER_REQUEST) {
-            own.spendRequests(items / ITEMS_PER_REQUEST);
+            own.spendRequests(items / ITEMS_PER_REQUEST, false);
         }
     }
 
@@ -144,7 +150,7 @@ public final class ConnectionAllowance {
     public void chargeWrite(Topic topic, int bytes) {
         if (followsTopics()) {
             Account account = accountOf(topic);
-            account.owe(Quota.BYTES_IN, bytes);
+            account.owe(Quota.BYTES_IN, bytes, advance.covers(Quota.BYTES_IN));
             writer = toWatch(account, Quota.BYTES_IN, writer);
         }
     }
@@ -239,8 +245,35 @@ public final class ConnectionAllowance {
         if (accounts.areDebtsWaived() || (awaitsAcknowledgements && carriesAcknowledgements(key))) {
             return 0;
         }
-        int forBytes = key == ApiKeys.PRODUCE ? debt(writer, Quota.BYTES_IN) : 0;
-        return Math.max(forBytes, debt(own, Quota.REQUESTS));
+        int forBytes = key == ApiKeys.PRODUCE && !advance.covers(Quota.BYTES_IN) ? debt(writer, Quota.BYTES_IN) : 0;
+        return Math.max(forBytes, advance.covers(Quota.REQUESTS) ? 0 : debt(own, Quota.REQUESTS));
+    }
+
+    /** Lets the next request go ahead of those debts, unless its tenant has had too much in advance already. */
+    public void tryAdvance(Advance wanted) {
+        if (hasRoomFor(wanted, own, Quota.REQUESTS) && hasRoomFor(wanted, writer, Quota.BYTES_IN)) {
+            advance = wanted;
+            if (wanted.covers(Quota.BYTES_IN)) {
+                hasHadAdvanceForWrites = true;
+            }
+        }
+    }
+
+    private static boolean hasRoomFor(Advance wanted, @Nullable Account account, Quota rate) {
+        return account == null || !wanted.covers(rate) || account.hasRoomForAdvance(rate);
+    }
+
+    public void endAdvance() {
+        advance = Advance.NONE;
+    }
+
+    /** How long a producer that takes advances is to keep silent, so that they don't pile up. Otherwise 0. */
+    public int repaymentMillis() {
+        return hasHadAdvanceForWrites && !accounts.areDebtsWaived()
+                ? Math.max(
+                        writer == null ? 0 : writer.wholeDebtMillis(Quota.BYTES_IN),
+                        own == null ? 0 : own.wholeDebtMillis(Quota.REQUESTS))
+                : 0;
     }
 
     private static boolean carriesAcknowledgements(ApiKeys key) {

@@ -36,6 +36,9 @@ final class DelayedFetch implements Runnable {
     /** A fetch that has nothing else waits this long for the bucket, even if it may not wait for new messages. */
     private static final int BUCKET_WAIT_MILLIS = 500;
 
+    /** Sarama sends its heartbeat only once its fetch has been answered. */
+    private static final int MEMBERS_DEBT_MILLIS = 1000;
+
     private enum State {
         LOOKING,
         PARKED,
@@ -115,6 +118,13 @@ final class DelayedFetch implements Runnable {
             return;
         }
         become(State.IN_DEBT);
+        if (exchange.isFromMember()) {
+            var _ = loop.after(MEMBERS_DEBT_MILLIS, exchange.guarded(() -> {
+                if (state == State.IN_DEBT) {
+                    hurry();
+                }
+            }));
+        }
         exchange.afterDebt(() -> {
             if (state == State.IN_DEBT && !exchange.isAbandoned()) {
                 look();

@@ -90,6 +90,9 @@ final class ProduceCall {
     void start() {
         writes.forEach(write -> write.noteArrival(session.resends));
         session.started();
+        if (!wantsReply) {
+            exchange.outliveClient();
+        }
         if (exchange.wasLeftUnread()) {
             unlessGivenUp(this::validate);
         } else {
@@ -117,8 +120,7 @@ final class ProduceCall {
     }
 
     private void validateBesideLoop() {
-        // A producer that wants no reply has no reason to stay, but one that is over its quota must.
-        if (exchange.isAbandoned() && (wantsReply || exchange.allowance().workDebtMillis(ApiKeys.PRODUCE) > 0)) {
+        if (exchange.isGivenUp()) {
             exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
         } else if (checks.takeTurn(System.nanoTime())) {
             exchange.loop().execute(exchange.guarded(this::awaitDebts));
@@ -141,8 +143,10 @@ final class ProduceCall {
             return;
         }
         holdOthersBack();
-        exchange.afterDebt(() -> {
-            if (exchange.isAbandoned()) {
+        boolean isIdempotent =
+                writes.stream().anyMatch(write -> write.batch instanceof BatchBytes batch && batch.producerId() >= 0);
+        exchange.afterDebt(timeoutMillis, isIdempotent, () -> {
+            if (exchange.isGivenUp()) {
                 exchange.giveUp("it left while its tenant was over its quota");
             } else {
                 unlessGivenUp(this::locate);

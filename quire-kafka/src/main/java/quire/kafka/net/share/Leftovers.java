@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * What tenants' departed clients have left waiting for memory on one event loop. Nothing else would bound it, since
+ * What tenants' departed clients have left waiting for memory, or for a debt, on one event loop. Nothing else would bound it, since
  * they no longer count as connections. A tenant may keep half of what the others leave.
  */
 public final class Leftovers {

@@ -1,0 +1,167 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.PRODUCE_BY_NAME;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.produce;
+import static quire.kafka.TestServer.await;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.metadata.Change;
+import quire.model.metadata.Quota;
+import quire.model.metadata.Tenant;
+import quire.model.metadata.Topic;
+
+/** A debt may delay writes, but neither reorder nor lose them. */
+class WritesInDebtTest {
+    private static final String ORDERS = "acme.orders";
+    private static final Map<Quota, Long> SCANT = Map.of(Quota.BYTES_IN, 4000L);
+    private static final MemoryRecords WORTH_THE_LONGEST_DEBT = batch("x".repeat(100_000));
+
+    @Test
+    void javaWithoutIdempotenceKeepsItsOrderThoughTheDebtOutlastsItsTimeout() {
+        List<String> values = IntStream.range(0, 5).mapToObj(String::valueOf).toList();
+        // Each message is a request of its own. The timeout passes once, since a second time would restore the order.
+        Map<String, Object> settings =
+                Map.of("enable.idempotence", false, "batch.size", 0, "request.timeout.ms", 12_000);
+        try (var node = new TestServer();
+                var other = new RawClient(node.port)) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            limit(node, SCANT);
+            try (var producer = node.producer(settings)) {
+                producer.partitionsFor(ORDERS);
+                Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+                values.forEach(value -> producer.send(new ProducerRecord<>(ORDERS, value)));
+            }
+
+            assertThat(Requests.values(other.call(Requests.fetch(orders, 1), FetchResponseData.class)))
+                    .isEqualTo(values);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 9, PRODUCE_BY_NAME})
+    void aWriteThatIsLetInEarlyIsOwedOnTopOfTheLongestDebt(int version) throws IOException {
+        try (var node = new SecureServer();
+                RawClient other = node.connectAs("acme");
+                RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+
+            java.send(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(300), version);
+
+            assertThat(java.receive(ProduceResponseData.class).throttleTimeMs()).isBetween(30_000, 46_000);
+        }
+    }
+
+    @Test
+    void aClientThatIgnoresItsThrottleTimeIsLetInEarlyOnlySoFar() throws IOException {
+        try (var node = new SecureServer();
+                RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            for (String value : List.of("x".repeat(100_000), "x".repeat(500_000))) {
+                java.send(produce(ORDERS, 0, batch(value)).setTimeoutMs(300), PRODUCE_BY_NAME);
+                java.receive(ProduceResponseData.class);
+            }
+
+            java.send(produce(ORDERS, 0, batch("waits")).setTimeoutMs(300), PRODUCE_BY_NAME);
+
+            assertThat(java.staysSilentFor(1000)).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"apache-kafka-java, 0", "librdkafka, -1"})
+    void aProducerThatRetriesInOrderIsNotLetInEarly(String software, long producerId) throws IOException {
+        try (var node = new SecureServer();
+                RawClient client = greetAs(software, node)) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+            MemoryRecords records = producerId < 0
+                    ? batch("waits")
+                    : MemoryRecords.withIdempotentRecords(
+                            Compression.NONE, producerId, (short) 0, 0, Requests.records("waits"));
+
+            client.send(produce(ORDERS, 0, records).setTimeoutMs(300), PRODUCE_BY_NAME);
+
+            assertThat(client.staysSilentFor(1000)).isTrue();
+        }
+    }
+
+    /** A batch that inflates far is checked beside the loop. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 500_000})
+    void writesThatWantNoReplyWaitOutTheDebtThoughTheirProducerLeaves(int bytes) throws IOException {
+        try (var node = new SecureServer()) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            try (RawClient producer = node.connectAs("acme")) {
+                Requests.write(producer, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+                sendThreeWithoutAcks(producer, bytes);
+            }
+            await("the node has seen it leave", () -> node.server.stats().connections() == 0);
+            // It is counted out before its requests are looked at. A login takes several more turns of the same loop.
+            node.connectAs("operator").close();
+            assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
+
+            node.setQuotas("acme", Map.of(Quota.BYTES_IN, 200_000L));
+
+            await("all are stored", () -> node.broker.log(orders.partitionId(0)).nextOffset == 4);
+        }
+    }
+
+    @Test
+    void withAuthenticationOffWritesThatWantNoReplyWaitOutTheDebtToo() {
+        try (var node = new TestServer();
+                var other = new RawClient(node.port)) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            limit(node, SCANT);
+            Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+            try (var producer = new RawClient(node.port)) {
+                producer.ping();
+                sendThreeWithoutAcks(producer, 10);
+            }
+            await("the node has seen it leave", () -> node.stats().connections() == 1);
+            assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
+
+            limit(node, Map.of());
+
+            await("all are stored", () -> node.broker.log(orders.partitionId(0)).nextOffset == 4);
+        }
+    }
+
+    private static void sendThreeWithoutAcks(RawClient producer, int bytes) {
+        var records = MemoryRecords.withRecords(Compression.gzip().build(), Requests.records("x".repeat(bytes)));
+        for (int i = 0; i < 3; i++) {
+            producer.send(produce(ORDERS, 0, records).setAcks((short) 0), PRODUCE_BY_NAME);
+        }
+    }
+
+    private static RawClient greetAs(String software, SecureServer node) {
+        RawClient client = node.connectAs("acme");
+        client.send(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("4.0"), 3);
+        client.receive(ApiVersionsResponseData.class);
+        return client;
+    }
+
+    private static void limit(TestServer node, Map<Quota, Long> quotas) {
+        node.broker.change(new Change.PutTenant(new Tenant("acme", List.of(), quotas)));
+    }
+}
