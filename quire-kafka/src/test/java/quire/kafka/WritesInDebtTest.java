@@ -9,6 +9,7 @@ import static quire.kafka.TestServer.await;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
@@ -105,6 +106,28 @@ class WritesInDebtTest {
         }
     }
 
+    /** Behind a front door, nothing shows that it has timed out. The writes that it sent first would be stored after its retries. */
+    @Test
+    void librdkafkaIsSentAwayBeforeItsTimeoutIfItsSocketIsFull() throws IOException {
+        try (var node = new TestServer();
+                var client = new RawClient(node.port)) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            limit(node, SCANT);
+            greet(client, "librdkafka");
+            Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+            byte[] frame =
+                    client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(1500), PRODUCE_BY_NAME);
+            var _ = CompletableFuture.runAsync(
+                    () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
+
+            assertThat(client.isClosedByServer()).isTrue();
+
+            limit(node, Map.of());
+            await("it has gone", () -> node.stats().connections() == 0);
+            assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
+        }
+    }
+
     /** A batch that inflates far is checked beside the loop. */
     @ParameterizedTest
     @ValueSource(ints = {10, 500_000})
@@ -156,9 +179,13 @@ class WritesInDebtTest {
 
     private static RawClient greetAs(String software, SecureServer node) {
         RawClient client = node.connectAs("acme");
+        greet(client, software);
+        return client;
+    }
+
+    private static void greet(RawClient client, String software) {
         client.send(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("4.0"), 3);
         client.receive(ApiVersionsResponseData.class);
-        return client;
     }
 
     private static void limit(TestServer node, Map<Quota, Long> quotas) {

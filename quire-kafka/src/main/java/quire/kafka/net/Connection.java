@@ -134,6 +134,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         hangUps.bytesArrived();
         stalls.arrived(bytes.readableBytes());
+        throttle.age.arrived(bytes.readableBytes(), inbox.size() == 0 && hasAnsweredAll());
         inbox.add(bytes);
         startRequests();
     }
@@ -168,6 +169,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Whether it is reading, and has no whole request that waits to start. */
     boolean hasStartedAll() {
         return progress == Progress.NEEDS_BYTES && channel.config().isAutoRead();
+    }
+
+    boolean hasAnsweredAll() {
+        return outbox.isEmpty();
     }
 
     /** Any thread may ask. */

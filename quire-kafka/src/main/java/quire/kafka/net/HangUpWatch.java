@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import quire.kafka.spec.OnDisconnect;
 import quire.model.RequestCancellation;
 import quire.pacing.LateBytes;
+import quire.pacing.ReceiveBuffer;
 import quire.pacing.SocketCancellation;
 import quire.pacing.TcpInfo;
 
@@ -65,6 +66,11 @@ final class HangUpWatch {
                 .map(micros -> 2 + 2L * micros / 1000)
                 .orElse(Long.MAX_VALUE);
         var _ = loop.after((int) Math.min(millis, LONGEST_ROUND_TRIP_MILLIS), task);
+    }
+
+    /** A front door passes a hang-up on only behind all that its client has sent, and hides it from {@link #probeClient}. */
+    boolean mayBeStuckBehindUnreadBytes() {
+        return ReceiveBuffer.mayBeFull(channel);
     }
 
     /** Whether we have stopped reading, so that a hang-up can be stuck behind the rest. */

@@ -12,6 +12,11 @@ record ProduceHead(boolean wantsReply, int timeoutMillis, boolean isIdempotent) 
     private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
     private static final int TOPIC_ID_BYTES = 16;
 
+    /** Whether its client sends it again after a timeout, with nothing that tells the copies apart. */
+    boolean mayBeRepeated() {
+        return wantsReply && !isIdempotent;
+    }
+
     /** Null if they are malformed, or end before the first batch's header does. */
     static @Nullable ProduceHead of(ByteBuffer frame) {
         try {

@@ -26,37 +26,40 @@ final class Throttle {
     /** A client is no likelier to give up in a shorter wait than during a commit. */
     private static final int NOTICEABLE_WAIT_MILLIS = 10;
 
-    /** After so long without a wait, the requests that had queued in the socket have all been read. */
-    private static final int CALM_MILLIS = 500;
-
     /** A write waits for a third of its timeout. The rest is for its commit, and for those behind it. */
     private static final int TIMEOUT_PARTS = 3;
+
+    /** The most of a timeout that is kept for a commit. */
+    private static final int COMMIT_MILLIS = 5000;
+
+    final QueueAge age = new QueueAge();
 
     private final Connection connection;
     private final ConnectionAllowance allowance;
     private final RequestBuffer inbox;
     private final LongPollTimers.Alarm alarm;
-
-    private boolean isWaiting;
-    private long waitBeganNanos;
-    private long waitEndedNanos;
-
-    /** When the first of a run of waits began. The requests behind that one may have been sent just then. */
-    private long queueBeganNanos;
-
     private long lastHeartbeatNanos;
+    private boolean isLeaving;
 
     Throttle(Connection connection, RequestBuffer inbox) {
         this.connection = connection;
         this.inbox = inbox;
         allowance = connection.allowance;
         alarm = new LongPollTimers.Alarm(connection::attendSoon);
-        waitEndedNanos = connection.openedNanos - TimeUnit.HOURS.toNanos(1);
-        lastHeartbeatNanos = waitEndedNanos;
+        lastHeartbeatNanos = connection.openedNanos - TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_GAP_MILLIS);
     }
 
     /** Returns true if the lane is paused, or the tenant is over a quota or has too many replies unread. */
     boolean holds(ApiChannel lane) {
+        if (connection.isConnected() && (isLeaving || isTooLate(lane.route))) {
+            isLeaving = true;
+            lane.wasLeftUnread = true;
+            // A batch that is stored must be answered, or it would be sent again.
+            if (connection.hasAnsweredAll()) {
+                var _ = connection.dismiss();
+            }
+            return true;
+        }
         // Strangers have one share between them, and must not be able to stop each other's logins.
         boolean repliesPileUp =
                 allowance.isTenants() && connection.share().replies().isFull();
@@ -80,32 +83,36 @@ final class Throttle {
         allowance.endAdvance();
         int millis = route.waitMillis(allowance);
         if (millis > 0) {
-            beginWait();
+            age.beginWait();
             millis = cutShort(millis, route, started);
         }
-        if (millis == 0 && isWaiting) {
-            isWaiting = false;
-            waitEndedNanos = System.nanoTime();
+        if (millis == 0) {
+            age.endWait();
         }
         return millis;
     }
 
-    private void beginWait() {
-        if (!isWaiting) {
-            isWaiting = true;
-            waitBeganNanos = System.nanoTime();
-            if (millisSince(waitEndedNanos) > CALM_MILLIS) {
-                queueBeganNanos = waitBeganNanos;
-            }
-        }
+    /**
+     * Whether the next write's client may time out before it has an answer, and hang up unseen. librdkafka ignores throttle times,
+     * so it can't be given advances. But if it is sent away first, it goes on from its oldest unanswered message.
+     */
+    private boolean isTooLate(ApiRoute route) {
+        return route.key() == ApiKeys.PRODUCE
+                && age.hasQueue()
+                && RequestContext.isLibrdkafka(connection.software)
+                && ProduceHead.of(inbox.frame()) instanceof ProduceHead write
+                && write.mayBeRepeated()
+                && age.mostMillis()
+                        > write.timeoutMillis() - Math.min(write.timeoutMillis() / TIMEOUT_PARTS, COMMIT_MILLIS)
+                && connection.hangUps.mayBeStuckBehindUnreadBytes();
     }
 
     private int cutShort(int millis, ApiRoute route, @Nullable ProduceHead started) {
         if (route.key() == ApiKeys.PRODUCE && connection.software.equals(RequestContext.JAVA_CLIENT)) {
             ProduceHead write = started == null ? ProduceHead.of(inbox.frame()) : started;
             // After a timeout, Java sends its unanswered batches again in reverse, unless they have sequence numbers.
-            if (write != null && write.wantsReply() && !write.isIdempotent()) {
-                long patience = write.timeoutMillis() / TIMEOUT_PARTS - millisSince(queueBeganNanos);
+            if (write != null && write.mayBeRepeated()) {
+                long patience = write.timeoutMillis() / TIMEOUT_PARTS - age.mostMillis();
                 return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
             }
         }
@@ -115,7 +122,7 @@ final class Throttle {
         // A heartbeat can also be waiting unseen: Sarama sends a request only once the last has been answered.
         boolean holdsUpHeartbeat =
                 millisSince(lastHeartbeatNanos) >= HEARTBEAT_GAP_MILLIS && inbox.hasAnyOf(RequestReader.FROM_MEMBERS);
-        long patience = holdsUpHeartbeat ? 0 : MEMBERS_PAUSE_MILLIS - millisSince(waitBeganNanos);
+        long patience = holdsUpHeartbeat ? 0 : MEMBERS_PAUSE_MILLIS - age.waitedMillis();
         return advanceAfter(patience, Advance.REQUESTS, millis, route);
     }
 
