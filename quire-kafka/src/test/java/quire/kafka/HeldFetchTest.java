@@ -6,16 +6,24 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.net.Endpoint;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.kafka.spec.ApiSpec;
+import quire.kafka.spec.Cost;
+import quire.kafka.spec.NameFields;
+import quire.kafka.spec.OnDisconnect;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
@@ -24,12 +32,10 @@ class HeldFetchTest {
     private static final String GROUP = "acme.readers";
     private static final HeartbeatRequestData HEARTBEAT =
             new HeartbeatRequestData().setGroupId(GROUP).setMemberId("m");
-    private static final int PARTITIONS = 20_000;
     private static final byte ACCEPT = 1;
 
-    private final SecureServer node = new SecureServer(
-            new KafkaConfig.Limits(256 << 20, 13 << 20, Duration.ofMinutes(10), Duration.ofSeconds(30)), null);
-    private final Topic orders = node.broker.createTopic("acme.orders", PARTITIONS);
+    private final SecureServer node = new SecureServer();
+    private final Topic orders = node.broker.createTopic("acme.orders", 1);
     private final RawClient client = node.connectAs("acme");
 
     HeldFetchTest() throws IOException {}
@@ -148,26 +154,40 @@ class HeldFetchTest {
         return other;
     }
 
+    /** As after a fetch that had no room for a session. This pause is longer than the test would wait. */
     @Test
-    void aHeartbeatDoesNotWaitOutTheTurnOfAFetchThatHasNoRoomForASession() {
-        node.setQuotas("acme", Map.of(Quota.PARTITIONS, (long) PARTITIONS, Quota.REQUESTS, 1_000_000L));
-        var ofAll = Requests.fetch(orders, new long[PARTITIONS]).setMaxWaitMs(0);
-        client.call(HEARTBEAT, HeartbeatResponseData.class);
-        // Each makes the line 200 ms longer, up to five seconds.
-        for (int others = 0; others < 60; others++) {
-            try (RawClient other = node.connectAs("acme")) {
-                other.send(ofAll);
-                other.receiveFrame();
+    void aHeartbeatDoesNotWaitOutThePauseOfARequestAheadOfIt() throws IOException {
+        Endpoint pausing = (exchange, _) -> {
+            exchange.pauseItsKind(Duration.ofHours(1).toMillis());
+            exchange.reply(new ListGroupsResponseData());
+        };
+        List<ApiSpec> apis = List.of(
+                ApiSpec.perConnection(
+                        ApiKeys.LIST_GROUPS,
+                        NameFields.NONE,
+                        Cost.of(1000, Cost.Reply.LIKE_REQUEST),
+                        OnDisconnect.SKIP,
+                        (_, _) -> pausing),
+                StubApi.of(
+                        ApiKeys.HEARTBEAT,
+                        HeartbeatRequestData.class,
+                        1000,
+                        (_, _) -> CompletableFuture.completedFuture(new HeartbeatResponseData())));
+        try (var stubbed = new SecureServer(KafkaConfig.Limits.USUAL, apis);
+                RawClient member = stubbed.connectAs("acme");
+                RawClient other = stubbed.connectAs("acme")) {
+            member.call(HEARTBEAT, HeartbeatResponseData.class);
+            for (RawClient each : List.of(other, member)) {
+                each.call(new ListGroupsRequestData(), ListGroupsResponseData.class);
+                each.send(new ListGroupsRequestData());
             }
+            member.send(HEARTBEAT);
+
+            member.receive(ListGroupsResponseData.class);
+            member.receive(HeartbeatResponseData.class);
+            assertThat(other.staysSilentFor(100))
+                    .as("the pause of one that is no member")
+                    .isTrue();
         }
-        client.call(ofAll, FetchResponseData.class);
-
-        long began = System.nanoTime();
-        client.send(Requests.fetch(orders, 0));
-        client.send(HEARTBEAT);
-        client.receive(FetchResponseData.class);
-        client.receive(HeartbeatResponseData.class);
-
-        assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofMillis(4500));
     }
 }
