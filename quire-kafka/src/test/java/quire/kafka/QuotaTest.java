@@ -509,6 +509,25 @@ class QuotaTest {
     }
 
     @Test
+    void consumersThatWerePassedOverGetTheNextTurnsAndTheLightestFirst() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 1000L));
+        var light = new ConnectionAllowance(node.server.accounts());
+        var heavy = new ConnectionAllowance(node.server.accounts());
+        var lucky = new ConnectionAllowance(node.server.accounts());
+        light.oweForRead(orders, 10);
+        heavy.oweForRead(orders, 2000);
+        TestServer.await("both have waited", () -> Math.max(light.fetchHoldMillis(), heavy.fetchHoldMillis()) == 0);
+
+        lucky.oweForRead(orders, 1_000_000);
+
+        assertThat(List.of(light.readRoom(orders), heavy.readRoom(orders))).containsOnly(ConnectionAllowance.OVERDRAWN);
+        int luckyMillis = lucky.fetchHoldMillis();
+        int heavyMillis = heavy.fetchHoldMillis();
+        assertThat(heavyMillis).isLessThan(luckyMillis - 3000);
+        assertThat(light.fetchHoldMillis()).isLessThan(heavyMillis - 50);
+    }
+
+    @Test
     void neitherASearchNorAnInflatedBatchLeavesADebtThatOutlastsClientsTimeouts() {
         node.setQuotas("acme", Map.of(Quota.BYTES_IN, 1000L, Quota.BYTES_OUT, 1000L));
         var allowance = new ConnectionAllowance(node.server.accounts());

@@ -22,9 +22,6 @@ final class Account {
 
     private static final int AUDIT_CHARS_PER_SECOND = 32 << 10;
 
-    /** Fetches that were let in together, or were parked, gather nothing more at this debt. */
-    private static final int MAX_READ_OVERDRAFT_SECONDS = 5;
-
     /** Of the usual size, which is as much as one of the largest. */
     private static final int SEARCHED_BATCHES = 8;
 
@@ -114,16 +111,20 @@ final class Account {
     }
 
     /** See {@link ConnectionAllowance#readRoom}. */
-    synchronized int readRoom() {
+    synchronized int readRoom(int overdraftMillis) {
         if (limit(Quota.BYTES_OUT) == Quota.UNLIMITED) {
             return Integer.MAX_VALUE;
         }
         long now = System.nanoTime();
         long perSecond = meter(Quota.BYTES_OUT).perSecond(now);
         double credit = meter(Quota.BYTES_OUT).credit(now);
-        return -credit > (double) MAX_READ_OVERDRAFT_SECONDS * perSecond
+        return -credit > overdraftMillis / 1000.0 * perSecond
                 ? ConnectionAllowance.OVERDRAWN
                 : (int) Math.max(0, credit + perSecond);
+    }
+
+    synchronized double millisToPayForRead(long bytes) {
+        return 1000.0 * bytes / Math.max(1, meter(Quota.BYTES_OUT).perSecond(System.nanoTime()));
     }
 
     synchronized void oweForWritersRead(long bytes) {

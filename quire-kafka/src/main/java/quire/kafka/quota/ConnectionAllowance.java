@@ -1,6 +1,5 @@
 package quire.kafka.quota;
 
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.Quota;
@@ -22,6 +21,7 @@ public final class ConnectionAllowance {
     public static final int FREE_COMPRESSION_RATIO = 4;
 
     private final Accounts accounts;
+    private final FetchHold fetchHold = new FetchHold();
     private @Nullable Account own;
 
     /** The accounts whose debts hold up this connection's writes and reads. */
@@ -34,8 +34,6 @@ public final class ConnectionAllowance {
 
     private volatile boolean hasHadAdvanceForWrites;
     private boolean hasChargedArrivingWrite;
-    private boolean isHoldingFetch;
-    private long fetchHeldUntilNanos;
     private boolean awaitsAcknowledgements;
     private boolean wasLetPastADebt;
 
@@ -160,12 +158,13 @@ public final class ConnectionAllowance {
      * exceed that, unless this is {@link #OVERDRAWN}, as it also is until {@link #fetchHoldMillis} is over.
      */
     public int readRoom(Topic topic) {
-        if (isHoldingFetch && fetchHoldMillis() > 0) {
+        if (fetchHold.isHolding() && fetchHoldMillis() > 0) {
             return OVERDRAWN;
         }
-        int room = isMetered() ? accountOf(topic).readRoom() : Integer.MAX_VALUE;
+        int room = isMetered() ? accountOf(topic).readRoom(fetchHold.overdraftMillis()) : Integer.MAX_VALUE;
         if (room == OVERDRAWN) {
-            watchReads(accountOf(topic));
+            reader = toWatch(accountOf(topic), Quota.BYTES_OUT, reader);
+            fetchHold.onPassedOver();
         }
         return room;
     }
@@ -175,13 +174,9 @@ public final class ConnectionAllowance {
         if (isMetered()) {
             Account account = accountOf(topic);
             account.owe(Quota.BYTES_OUT, bytes);
-            watchReads(account);
+            reader = toWatch(account, Quota.BYTES_OUT, reader);
+            fetchHold.onRead(bytes);
         }
-    }
-
-    private void watchReads(Account account) {
-        reader = toWatch(account, Quota.BYTES_OUT, reader);
-        isHoldingFetch = false;
     }
 
     /** Once they are in a reply. An operator's are on nobody's bill. Any thread may call this. */
@@ -234,7 +229,7 @@ public final class ConnectionAllowance {
         }
         if (key == ApiKeys.FETCH && owesMore(account, reader, Quota.BYTES_OUT)) {
             reader = account;
-            isHoldingFetch = false;
+            fetchHold.end();
             return true;
         }
         return false;
@@ -292,21 +287,10 @@ public final class ConnectionAllowance {
 
     /**
      * How long this connection's fetches get no messages. They are still read, since acknowledgements come in them, and
-     * heartbeats behind them. They wait only for the debt that they first met, or their tenant's other consumers could hold
-     * them up for ever.
+     * heartbeats behind them.
      */
     public int fetchHoldMillis() {
-        int debtMillis = debt(reader, Quota.BYTES_OUT);
-        if (debtMillis == 0) {
-            isHoldingFetch = false;
-            return 0;
-        }
-        long now = System.nanoTime();
-        if (!isHoldingFetch) {
-            isHoldingFetch = true;
-            fetchHeldUntilNanos = now + TimeUnit.MILLISECONDS.toNanos(debtMillis);
-        }
-        return Math.clamp(Math.ceilDiv(fetchHeldUntilNanos - now, 1_000_000), 0, debtMillis);
+        return reader == null ? 0 : fetchHold.millisLeft(reader, debt(reader, Quota.BYTES_OUT), System.nanoTime());
     }
 
     /** The quota for which such a request has to wait, if it has to. */
