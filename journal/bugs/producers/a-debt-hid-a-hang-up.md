@@ -18,5 +18,5 @@ A write that was given up counts toward `requests` instead of `bytes-in`, or dea
 
 **Tests.** `QuotaTest.aWriteInDebtIsNotAppended…` and `.aStoppingNodeAnswers…`. The finder's case then stored 18,000, in order.
 
-**Left.** A client that gives up between that byte and the reply still repeats its batch. Behind a front door the node waits 100 ms, and relies on the door to pass the reset on, which wasn't tried.
+**Left.** A client that gives up between that byte and the reply still repeats its batch. Behind a front door the node waits 100 ms, and relied on the door to pass the reset on. It doesn't, so [a later fix](a-debt-outlasts-a-short-timeout.md) takes the safe guess after all, for full sockets.
 Writes that wait for memory aren't checked in this way.

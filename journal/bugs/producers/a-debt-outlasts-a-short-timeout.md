@@ -1,12 +1,30 @@
-# A debt outlasts a short timeout, and reorders Java
-<!-- index: Producers | open: requests lie unread until the client gives them up -->
+# A debt outlasted a producer's timeout
+<!-- index: Producers | requests lay unread until the client gave them up, and were reordered, repeated or lost -->
 
-**Found by** an independent test of the fixes to quotas.
+**Found by** an independent test of the fixes to quotas, and behind the front door by two later ones.
 
-**How it showed.** With no fault, `bytes-in=30000` and a timeout of 3 s, four of four Java producers without idempotence had acknowledged messages stored out of order. None was lost or repeated. With the default timeout, none was reordered.
+| how it showed, with no fault | cause | fix |
+|---|---|---|
+| At `bytes-in=30000` and a timeout of 3 s, four of four Java producers without idempotence had acknowledged messages out of order | After a timeout, Java queues its unanswered batches again in reverse. So it must not time out | After a third of its timeout, its writes are let in as an **advance**, and its throttle time covers the whole debt |
+| Behind the door, librdkafka sent 18,000 messages, and 43,352 were stored | The door answers [the probe](a-debt-hid-a-hang-up.md) itself, and passes a hang-up on only behind the dead client's megabytes | If its socket is full, the node closes the connection before the client can time out |
+| Producers with `acks=0` that closed had 5,859 of 9,000 messages stored | What a departed client left was dropped if it met a debt | It waits, within the limit that such leftovers already had when they waited for memory |
 
-In the same test, producers with `acks=0` that closed during a debt had 5,859 of 9,000 messages stored, against all without a quota.
+**The age of an unread request** isn't known. `QueueAge` takes it to be as old as the run of waits that it is in. That run ends when the client is seen to have nothing outstanding, and moves on with every 32 MiB read.
 
-**Cause,** by inference. Requests lie unread until the debt is paid. Java gives them up meanwhile, and queues their batches again in reverse.
+**Advances** are kept apart in the `TokenBucket`. They aren't forgiven beyond 20 s, or they would be a way around the quota. Other writers don't wait for them, because two Java producers that
+take turns would keep the debt from ever reaching zero. Those writers pay double instead, so each side has half of the rate.
 
-**No fix has been tried,** and there is no test yet.
+| rejected | why |
+|---|---|
+| Refusing retriably before the timeout | Java reverses refused batches too. librdkafka's later batches would all have to be refused, which already ends in a close |
+| Storing the abandoned batches, and answering their retries from receipts | It overdraws the quota just the same, and a reset discards them before they can be read |
+| Advances for librdkafka | It ignores throttle times, and would use them up at once |
+| Closing whether or not the socket is full | A hang-up isn't hidden then, and steady producers would be disconnected for nothing |
+
+**Cost.** A tenant can be ahead of its rate by the advance. A librdkafka producer without idempotence that keeps a full socket at its quota reconnects every 25 s, or every 2 s with a timeout of 3 s. That uses one of its retries.
+
+**Left.**
+- Java is still reordered if a tenant's producers have more in flight to one node than the largest advance: 90 s of its rate there, or 128 MiB.
+- The node knows only `request.timeout.ms`. A librdkafka whose `socket.timeout.ms` is shorter, or another client that fills its socket, can still repeat messages behind the door.
+
+**Tests.** `WritesInDebtTest` and `TokenBucketTest`.

@@ -1,0 +1,21 @@
+# Consumers starved at `bytes-out`
+<!-- index: Bills and quotas | turns went by luck, and a light consumer could lose every one -->
+
+**Found by** an independent test of clients.
+
+**How it showed.** Beside four consumers that read batches of 1 MB at their tenant's quota, a queue got no job for 44 s, and consumers of 20 bytes a second got nothing for 50 s.
+
+**Cause.** All waited for the same debt, and woke together. The first overdrew the account again, and the others began a new wait, with no memory of the last.
+
+**Fix.** One that has been passed over may read at a debt of 3 to 5 s, where the others may only at 3 s (`FetchHold`). Its place in that range is its wait, divided by its wait plus the cost of its last read.
+So light consumers go first, equal ones take turns, and the largest overdraft is what it was.
+
+| rejected | why |
+|---|---|
+| A line in the account | Its head may be idle, silenced by its throttle time, or gone |
+| By the wait alone | A light consumer would wait for every heavy one in turn |
+| Waking them just before the debt is paid | Two consumers that take turns never let it get that low |
+
+**Cost.** While consumers compete, their tenant stays at least 3 s in debt, which its searches by time wait for.
+
+**Test.** `QuotaTest.consumersThatWerePassedOver…`.
