@@ -111,16 +111,16 @@ final class Account {
     }
 
     /** See {@link ConnectionAllowance#readRoom}. */
-    synchronized int readRoom(int overdraftMillis) {
+    synchronized int readRoom(FetchHold hold) {
         if (limit(Quota.BYTES_OUT) == Quota.UNLIMITED) {
             return Integer.MAX_VALUE;
         }
         long now = System.nanoTime();
         long perSecond = meter(Quota.BYTES_OUT).perSecond(now);
         double credit = meter(Quota.BYTES_OUT).credit(now);
-        return -credit > overdraftMillis / 1000.0 * perSecond
+        return -credit > hold.overdraftMillis() / 1000.0 * perSecond
                 ? ConnectionAllowance.OVERDRAWN
-                : (int) Math.max(0, credit + perSecond);
+                : (int) Math.max(hold.leastRoomMillis() / 1000.0 * perSecond, credit + perSecond);
     }
 
     synchronized double millisToPayForRead(long bytes) {

@@ -161,7 +161,7 @@ public final class ConnectionAllowance {
         if (fetchHold.isHolding() && fetchHoldMillis() > 0) {
             return OVERDRAWN;
         }
-        int room = isMetered() ? accountOf(topic).readRoom(fetchHold.overdraftMillis()) : Integer.MAX_VALUE;
+        int room = isMetered() ? accountOf(topic).readRoom(fetchHold) : Integer.MAX_VALUE;
         if (room == OVERDRAWN) {
             reader = toWatch(accountOf(topic), Quota.BYTES_OUT, reader);
             fetchHold.onPassedOver();

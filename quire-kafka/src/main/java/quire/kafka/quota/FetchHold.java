@@ -15,6 +15,9 @@ final class FetchHold {
 
     private static final int MAX_OVERDRAFT_MILLIS = 5000;
 
+    /** With only one small batch in each turn, a light consumer would fall ever further behind. */
+    private static final int TURN_MILLIS = 100;
+
     private boolean isHolding;
     private long heldUntilNanos;
     private boolean wasPassedOver;
@@ -70,6 +73,11 @@ final class FetchHold {
     /** The debt beyond which it gathers nothing. */
     int overdraftMillis() {
         return overdraftMillis;
+    }
+
+    /** What it may gather of each partition within that overdraft. */
+    int leastRoomMillis() {
+        return wasPassedOver ? TURN_MILLIS : 0;
     }
 
     /** Its next fetch waits for the debt as it is then. */
