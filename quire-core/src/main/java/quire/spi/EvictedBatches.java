@@ -28,6 +28,9 @@ public interface EvictedBatches {
     CompletableFuture<List<CommittedBatch>> read(
             String tenant, ReplicaView replica, long pieceId, long offset, int maxBytes);
 
+    /** Whether the bucket has been asked for seconds, and has given nothing. For the engine thread. */
+    boolean isStalled();
+
     /**
      * A piece's first retained batch that the query selects, in either tier.
      *

@@ -1,5 +1,6 @@
 package quire.broker.history;
 
+import quire.protocol.HistoryMessage.ReadArchive;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,10 @@ final class PieceClient {
         final PeerCalls.Call open;
         final PieceQuery query;
         final int windowBytes;
+
+        /** Writes wait for archives, so those have a share of their own beside their tenant's consumers. */
+        final String share;
+
         final CompletableFuture<PieceAnswer> result = new WatchedFuture<>();
         final Set<Integer> asked = new TreeSet<>();
         final Set<Integer> refusers = new TreeSet<>();
@@ -54,6 +59,7 @@ final class PieceClient {
         Call(LongFunction<PieceQuery> withId) {
             this.open = peerCalls.open(PieceAnswer.class, PATIENCE, this);
             this.query = withId.apply(open.id());
+            this.share = query instanceof ReadArchive ? query.tenant() + "/archives" : query.tenant();
             this.windowBytes = QueryWindow.bytesFor(
                     PieceLookups.costOf(query),
                     largestBatchBytes.applyAsInt(query.piece().pieceId()));
@@ -104,7 +110,7 @@ final class PieceClient {
             fail(call);
         } else {
             calls.put(call.query.id(), call);
-            waiting.add(call.query.tenant(), call, PieceLookups.costOf(call.query));
+            waiting.add(call.share, call, PieceLookups.costOf(call.query));
             startWaiting();
         }
         return call.result;
@@ -139,7 +145,7 @@ final class PieceClient {
             return;
         }
         if (!call.hasStarted()) {
-            window.enter(call.query.tenant(), call.windowBytes);
+            window.enter(call.share, call.windowBytes);
         }
         // Queries that wait in step find all replicas equally slow, and each would keep to its first.
         call.node = candidates.stream()
@@ -183,7 +189,7 @@ final class PieceClient {
     private void end(Call call) {
         call.open.end();
         if (calls.remove(call.query.id()) != null && call.hasStarted()) {
-            window.leave(call.query.tenant(), call.windowBytes);
+            window.leave(call.share, call.windowBytes);
             call.asked.forEach(node -> network.send(node, new CancelQuery(call.query.id())));
         }
     }

@@ -1,5 +1,7 @@
 package quire.broker.history;
 
+import quire.protocol.HistoryMessage.ReadPiece;
+import quire.model.Ticks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,7 @@ final class PieceServer {
     private final Map<Integer, Map<Long, Job>> jobs = new HashMap<>();
 
     private long tick;
+    private long probeAtTick;
 
     PieceServer(
             LocalPieces pieces,
@@ -88,10 +91,30 @@ final class PieceServer {
         if (jobsOf(job.asker).get(query.id()) != job) {
             return;
         }
+        if (needsStalledBucket(job)) {
+            if (tick < probeAtTick) {
+                refuse(job);
+                return;
+            }
+            // Its download goes on after the next tick has refused it, and shows when the bucket is back.
+            probeAtTick = tick + Ticks.PER_SECOND;
+        }
         CompletableFuture<PieceAnswer> result = PieceLookups.fromStorage(job.replica, query, evicted, disk);
         job.diskRead = result;
         // The store has reported any damage for repair, and the asker will try another replica.
         result.exceptionally(_ -> new PieceRefusal(query.id())).thenAcceptAsync(answer -> finish(job, answer), engine);
+    }
+
+    /** Such a query would keep its place in the asker's {@link QueryWindow}, which reads from disks need too. */
+    private boolean needsStalledBucket(Job job) {
+        return evicted.isStalled()
+                && job.query instanceof ReadPiece read
+                && evicted.holds(job.replica, read.piece().pieceId(), read.offset());
+    }
+
+    private void refuse(Job job) {
+        cancel(job.asker, job.query.id());
+        network.send(job.asker, new PieceRefusal(job.query.id()));
     }
 
     private void finish(Job job, PieceAnswer answer) {
@@ -118,10 +141,12 @@ final class PieceServer {
         if (jobs.isEmpty()) {
             return;
         }
-        List<Job> expired = jobs.values().stream()
-                .flatMap(own -> own.values().stream())
-                .filter(job -> job.untilTick <= tick)
-                .toList();
-        expired.forEach(job -> cancel(job.asker, job.query.id()));
+        for (Job job : jobs.values().stream().flatMap(own -> own.values().stream()).toList()) {
+            if (job.untilTick <= tick) {
+                cancel(job.asker, job.query.id());
+            } else if (needsStalledBucket(job)) {
+                refuse(job);
+            }
+        }
     }
 }

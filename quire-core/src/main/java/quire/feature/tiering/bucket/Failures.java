@@ -26,6 +26,11 @@ public final class Failures {
                 && refusal.reason() == BucketException.Reason.NO_SUCH_OBJECT;
     }
 
+    public static boolean isUnavailable(Throwable failure) {
+        return cause(failure) instanceof BucketException refusal
+                && refusal.reason() == BucketException.Reason.UNAVAILABLE;
+    }
+
     /** For a key that a listing has just left out. A store may tell a login that may list only under a prefix that such a key is forbidden. */
     public static boolean confirmsAbsence(Throwable failure) {
         return isNoSuchObject(failure)

@@ -28,6 +28,11 @@ final class Downloads {
 
     private static final int MAX_WAIT_TICKS = 10 * Ticks.PER_SECOND;
 
+    private static final int STALL_TICKS = 3 * Ticks.PER_SECOND;
+
+    /** A stall is forgotten if nobody has tried for so long. */
+    private static final int UNTRIED_TICKS = 5 * Ticks.PER_SECOND;
+
     private record Job<T>(
             String tenant,
             int bytes,
@@ -43,6 +48,8 @@ final class Downloads {
     private int running;
     private long runningBytes;
     private long tick;
+    private long unansweredTicks;
+    private long busyAtTick;
 
     Downloads(BucketService bucket, Executor engine, long maxBytes) {
         this.bucket = bucket;
@@ -73,6 +80,11 @@ final class Downloads {
                 });
     }
 
+    /** Whether downloads have been tried for seconds, and none has had an answer. */
+    boolean isStalled() {
+        return unansweredTicks > STALL_TICKS;
+    }
+
     private void startWaiting() {
         while (running < MAX_REQUESTS
                 && runningBytes <= maxBytes
@@ -92,6 +104,9 @@ final class Downloads {
                 .whenCompleteAsync(
                         (value, failure) -> {
                             count(job, -1);
+                            if (failure == null || !Failures.isUnavailable(failure)) {
+                                unansweredTicks = 0;
+                            }
                             startWaiting();
                             if (failure == null) {
                                 job.result().complete(value);
@@ -109,7 +124,11 @@ final class Downloads {
     }
 
     void tick() {
-        if (++tick % Ticks.PER_SECOND == 0 && !waiting.isEmpty()) {
+        tick++;
+        busyAtTick = running > 0 ? tick : busyAtTick;
+        boolean isTrying = running > 0 || (unansweredTicks > 0 && tick - busyAtTick <= UNTRIED_TICKS);
+        unansweredTicks = isTrying ? unansweredTicks + 1 : 0;
+        if (tick % Ticks.PER_SECOND == 0 && !waiting.isEmpty()) {
             var failure = new BucketException(
                     BucketException.Reason.UNAVAILABLE, "too many reads are waiting for the bucket");
             waiting.removeIf(job -> tick - job.sinceTick() >= MAX_WAIT_TICKS)

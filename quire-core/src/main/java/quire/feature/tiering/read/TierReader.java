@@ -102,6 +102,11 @@ public final class TierReader implements EvictedBatches, NodeService {
         return result;
     }
 
+    @Override
+    public boolean isStalled() {
+        return downloads.isStalled();
+    }
+
     private CompletableFuture<List<CommittedBatch>> read(
             TieredPiece piece, long offset, int maxBytes, BooleanSupplier isWanted) {
         if (!piece.retains(offset)) {
