@@ -91,6 +91,23 @@ class TakeOverTest {
     }
 
     @Test
+    void aFinalisedClusterThatIsLostRightAfterItsFirstBackupNeedsNoWordOfTheOperators() {
+        SimulatedCluster young =
+                SimulatedCluster.withNodes(3).bucket(Remains.of(first).settings()).start();
+        young.bucket().objects().keySet().removeIf(key -> key.endsWith("/finalised"));
+        young.bucket().refuse(key -> key.endsWith("/finalised"));
+        young.createPartition("shop.orders");
+        young.runFor(ofSeconds(5));
+        young.bucket().refuse(_ -> false);
+        young.runUntil(() -> Remains.of(young).hasBackups(), ofSeconds(5));
+        SimulatedCluster restored = restore(young);
+
+        Remains.takeOver(restored);
+
+        assertThat(restored.bucket().objects().keySet()).anyMatch(key -> key.contains("heir/"));
+    }
+
+    @Test
     void theMarksOfNodesThatCouldHaveGoneBackToTheLastReleaseDoNotReplaceTheOperatorsWord() {
         SimulatedCluster upgrading = SimulatedCluster.withNodes(3)
                 .bucket(Remains.of(first).settings())

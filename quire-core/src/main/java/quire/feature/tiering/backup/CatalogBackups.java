@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.feature.tiering.bucket.NodeMarks;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -28,6 +29,7 @@ final class CatalogBackups {
     private @Nullable BackupName latest;
     private boolean mayHaveOld = true;
     private boolean isRetired;
+    private boolean hasSeenMark;
 
     CatalogBackups(NodeContext node, LongSupplier clock) {
         this.node = node;
@@ -60,7 +62,7 @@ final class CatalogBackups {
                     () -> findLoss().thenCompose(_ -> mayHaveOld ? whenCurrent(this::prune) : completedFuture(null)));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
-            rhythm.run(() -> whenCurrent(() -> save(askedAtMillis)));
+            rhythm.run(() -> whenCurrent(() -> saveOnceMarked(askedAtMillis)));
         }
     }
 
@@ -76,6 +78,21 @@ final class CatalogBackups {
                 .thenCompose(isCurrent -> isCurrent && !isRetired
                         ? step.get()
                         : failedFuture(new CancellationException("no controller answers")));
+    }
+
+    /** Whoever restores a finalised cluster must find that it was one, or a {@link TakeOver} would take it for one of 0.2.0. */
+    private CompletableFuture<Void> saveOnceMarked(long askedAtMillis) {
+        if (hasSeenMark || !node.cluster().versions().allows(2)) {
+            return save(askedAtMillis);
+        }
+        return new NodeMarks(bucket.bucket(), node.cluster().clusterId())
+                .ensureFinalised()
+                .thenComposeAsync(
+                        _ -> {
+                            hasSeenMark = true;
+                            return whenCurrent(() -> save(askedAtMillis));
+                        },
+                        node.engine());
     }
 
     private CompletableFuture<Void> save(long askedAtMillis) {

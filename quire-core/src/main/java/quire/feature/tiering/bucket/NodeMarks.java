@@ -1,5 +1,6 @@
 package quire.feature.tiering.bucket;
 
+import quire.spi.BucketException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.MessageDigest;
@@ -103,6 +104,18 @@ public record NodeMarks(Bucket bucket, long clusterId) {
 
     CompletableFuture<Void> noteFinalised() {
         return put(FINALISED);
+    }
+
+    /** The same, unless the mark is there. It fails unless the bucket then lists it. */
+    public CompletableFuture<Void> ensureFinalised() {
+        return list().thenCompose(listed ->
+                        listed.canNodesBeAsked() ? WatchedFuture.completedFuture(listed) : noteFinalised().thenCompose(_ -> list()))
+                .thenAccept(listed -> {
+                    if (!listed.canNodesBeAsked()) {
+                        throw new BucketException(
+                                BucketException.Reason.UNAVAILABLE, "the bucket doesn't list " + folder() + FINALISED + " yet");
+                    }
+                });
     }
 
     List<String> keysOf(List<String> names) {
