@@ -65,6 +65,7 @@ final class Invariants {
     private final Map<List<Long>, Boolean> onlyForBalance = new HashMap<>();
 
     private Consumer<Topic> topicWatcher = _ -> {};
+    private Consumer<Payload> entryWatcher = _ -> {};
 
     Invariants(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -94,6 +95,11 @@ final class Invariants {
     /** It sees each committed state of a topic, even one that the same commit overwrites. */
     void watchTopics(Consumer<Topic> watcher) {
         topicWatcher = watcher;
+    }
+
+    /** It sees each entry whenever a replica applies it, even in a journal whose history isn't checked. */
+    void watchEntries(Consumer<Payload> watcher) {
+        entryWatcher = watcher;
     }
 
     List<Attempt> attempts() {
@@ -371,6 +377,7 @@ final class Invariants {
     }
 
     void onApplied(NodeProcess process, int journal, Entry entry) {
+        entryWatcher.accept(entry.payload());
         JournalHistory history = journal(journal);
         if (history.forfeited || isToBeSetAside(process, journal)) {
             return;

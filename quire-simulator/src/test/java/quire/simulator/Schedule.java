@@ -1,25 +1,16 @@
 package quire.simulator;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.AdminCommand;
-import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
-import quire.spi.BucketSettings;
-import quire.storage.StoreConfig;
-import quire.storage.StoreStats;
 
 /**
  * One random history of one random cluster: overlapping faults under load, recovery, then a single fault with the
@@ -27,11 +18,6 @@ import quire.storage.StoreStats;
  */
 final class Schedule {
     private static final long RESUME_LIMIT = 10 * World.SECOND;
-
-    /** Longer than the store waits before an idle checkpoint. */
-    private static final long SILENCE = 6 * World.SECOND;
-
-    private static final int SORTED_BYTES_PER_SECOND = StoreConfig.tiny(0).segmentBytes() / 8;
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -146,7 +132,7 @@ final class Schedule {
         cluster.awaitNone(cluster.inspector::backlog, () -> {});
         workloads.forEach(workload -> cluster.awaitNone(workload::backlog, () -> {}));
         cluster.inspector.readPiecesLeftByLoss();
-        fallSilent();
+        new RestPhase(cluster, operator).run(usage.untilNextHour());
         cluster.inspector.audit();
         workloads.forEach(Workload::audit);
         cluster.afterLoss.audit();
@@ -262,85 +248,5 @@ final class Schedule {
             throw world.violation(
                     "10 s after %s, %s; %s", since, clients.stalledSince(from).orElse(""), cluster.describe());
         }
-    }
-
-    private void fallSilent() {
-        world.note(() -> "PHASE rest");
-        long[] deadline = {world.now() + 60 * World.SECOND};
-        long[] lastTraffic = {0};
-        // The check below looks only now and then, and mustn't take what came just before a deadline for late.
-        Runnable excuseTraffic = () -> lastTraffic[0] = traffic();
-        world.after(deadline[0] - world.now(), excuseTraffic);
-        // A change is followed by a backup, and later by the deletion of the one before. Each has its leader confirmed.
-        long moment = 3 * World.SECOND
-                + (cluster.blueprint.bucket instanceof BucketSettings bucket && bucket.backupMillis() > 0
-                        ? World.SECOND + (3 * bucket.uploadMillis() + bucket.backupMillis()) * World.MILLI
-                        : 0);
-        Runnable excuseAMoment = () -> {
-            deadline[0] = Math.max(deadline[0], world.now() + moment);
-            world.after(deadline[0] - world.now(), excuseTraffic);
-        };
-        // Two things may come later: the ledgers' next hour, and a partition that goes home a minute or more after
-        // it has cooled.
-        world.after(usage.untilNextHour(), excuseAMoment);
-        cluster.moveWatch.listen(move -> {
-            if (isOfKind(move.from(), JournalKind.HOT) && isOfKind(move.to(), JournalKind.QUIET)) {
-                excuseAMoment.run();
-            }
-        });
-        LongSupplier timelyTraffic = () -> {
-            if (traffic() != lastTraffic[0] && world.now() > deadline[0]) {
-                throw world.violation("an idle cluster flushed, replicated or changed its metadata again");
-            }
-            excuseTraffic.run();
-            return lastTraffic[0];
-        };
-        awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
-        excuseTraffic.run();
-        // A store goes on to sort its old segments, once, and at a set pace.
-        long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
-        awaitSilence(
-                "writes to its disks",
-                () -> timelyTraffic.getAsLong()
-                        + cluster.nodes().stream()
-                                .mapToLong(SimulatedNode::diskChanges)
-                                .sum(),
-                ofSeconds(mostBytes / SORTED_BYTES_PER_SECOND));
-    }
-
-    private boolean isOfKind(int journal, JournalKind kind) {
-        return cluster.topology().journals().stream().anyMatch(row -> row.id() == journal && row.kind() == kind);
-    }
-
-    private void awaitSilence(String what, LongSupplier activity, Duration extraTime) {
-        var last = new Object() {
-            long count = activity.getAsLong();
-            long time = world.now();
-        };
-        cluster.awaitNone(
-                () -> world.now() - last.time >= SILENCE
-                        ? Optional.empty()
-                        : Optional.of("an idle cluster still " + what),
-                () -> {
-                    operator.tidyUp(world.now());
-                    if (activity.getAsLong() != last.count) {
-                        last.count = activity.getAsLong();
-                        last.time = world.now();
-                    }
-                },
-                extraTime);
-    }
-
-    private long traffic() {
-        return cluster.network().replicationMessages()
-                + cluster.metadataVersion()
-                + stores().mapToLong(stats -> stats.flushLatency().count()).sum();
-    }
-
-    private Stream<StoreStats> stores() {
-        return cluster.nodes().stream()
-                .map(SimulatedNode::process)
-                .filter(Objects::nonNull)
-                .map(process -> process.store.stats());
     }
 }

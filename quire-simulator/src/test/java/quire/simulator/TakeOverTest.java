@@ -92,8 +92,9 @@ class TakeOverTest {
 
     @Test
     void aFinalisedClusterThatIsLostRightAfterItsFirstBackupNeedsNoWordOfTheOperators() {
-        SimulatedCluster young =
-                SimulatedCluster.withNodes(3).bucket(Remains.of(first).settings()).start();
+        SimulatedCluster young = SimulatedCluster.withNodes(3)
+                .bucket(Remains.of(first).settings())
+                .start();
         young.bucket().objects().keySet().removeIf(key -> key.endsWith("/finalised"));
         young.bucket().refuse(key -> key.endsWith("/finalised"));
         young.createPartition("shop.orders");

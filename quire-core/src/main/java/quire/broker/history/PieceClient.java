@@ -1,6 +1,5 @@
 package quire.broker.history;
 
-import quire.protocol.HistoryMessage.ReadArchive;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +23,7 @@ import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRef;
 import quire.protocol.HistoryMessage.PieceRefusal;
+import quire.protocol.HistoryMessage.ReadArchive;
 import quire.spi.PeerCalls;
 
 /**

@@ -1,17 +1,16 @@
 package quire.broker.history;
 
-import quire.protocol.HistoryMessage.ReadPiece;
-import quire.model.Ticks;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.model.Network;
+import quire.model.Ticks;
 import quire.protocol.HistoryMessage.PieceAnswer;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRefusal;
+import quire.protocol.HistoryMessage.ReadPiece;
 import quire.spi.EvictedBatches;
 import quire.storage.Replica;
 
@@ -141,7 +140,8 @@ final class PieceServer {
         if (jobs.isEmpty()) {
             return;
         }
-        for (Job job : jobs.values().stream().flatMap(own -> own.values().stream()).toList()) {
+        for (Job job :
+                jobs.values().stream().flatMap(own -> own.values().stream()).toList()) {
             if (job.untilTick <= tick) {
                 cancel(job.asker, job.query.id());
             } else if (needsStalledBucket(job)) {

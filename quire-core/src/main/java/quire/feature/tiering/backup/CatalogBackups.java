@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.feature.tiering.bucket.NodeMarks;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.NodeMarks;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topology;
 import quire.spi.NodeContext;

@@ -1,6 +1,5 @@
 package quire.feature.tiering.bucket;
 
-import quire.spi.BucketException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.MessageDigest;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quire.model.WatchedFuture;
 import quire.spi.Bucket;
+import quire.spi.BucketException;
 import quire.spi.BucketSettings;
 
 /**
@@ -108,12 +108,14 @@ public record NodeMarks(Bucket bucket, long clusterId) {
 
     /** The same, unless the mark is there. It fails unless the bucket then lists it. */
     public CompletableFuture<Void> ensureFinalised() {
-        return list().thenCompose(listed ->
-                        listed.canNodesBeAsked() ? WatchedFuture.completedFuture(listed) : noteFinalised().thenCompose(_ -> list()))
+        return list().thenCompose(listed -> listed.canNodesBeAsked()
+                        ? WatchedFuture.completedFuture(listed)
+                        : noteFinalised().thenCompose(_ -> list()))
                 .thenAccept(listed -> {
                     if (!listed.canNodesBeAsked()) {
                         throw new BucketException(
-                                BucketException.Reason.UNAVAILABLE, "the bucket doesn't list " + folder() + FINALISED + " yet");
+                                BucketException.Reason.UNAVAILABLE,
+                                "the bucket doesn't list " + folder() + FINALISED + " yet");
                     }
                 });
     }
