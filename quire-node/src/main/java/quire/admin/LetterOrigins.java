@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
             }
             return Optional.of(topic).filter(_ -> namedGroup.equals(group));
         }
-        Namespace letters = isMarkedShort ? shortNames() : likelyStyleOf(namedGroup);
+        Namespace letters = isMarkedShort || !shortNames().contains(namedGroup) ? shortNames() : Namespace.FULL;
         return Optional.of(letters.toFull(topic))
                 .filter(_ -> letters.toFull(namedGroup).equals(fullGroup));
     }
@@ -71,9 +72,13 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
         return group.equals(fullGroup) ? Namespace.FULL : shortNames();
     }
 
-    /** For a name that was stored without its style. */
-    Namespace likelyStyleOf(String name) {
-        return shortNames().contains(name) ? Namespace.FULL : shortNames();
+    /** Of a topic that was saved in either style. It is taken to be this login's, unless only the other names a known topic. */
+    String likelyFullNameOf(String name, Set<String> knownTopics) {
+        String own = ownNames().toFull(name);
+        return Stream.of(own, name, shortNames().toFull(name))
+                .filter(knownTopics::contains)
+                .findFirst()
+                .orElse(own);
     }
 
     private Namespace shortNames() {

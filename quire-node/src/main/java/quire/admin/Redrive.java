@@ -144,7 +144,7 @@ public final class Redrive {
             for (var end : ends.entrySet()) {
                 TopicPartition partition = end.getKey();
                 long start = starts.getOrDefault(partition, 0L);
-                var place = new RedrivePlace(topicId, savedPlace(admin, partition), start, origins);
+                var place = new RedrivePlace(topicId, savedPlace(admin, partition), start, origins, knownTopics);
                 isFinished &= new Pass(partition, place, new FetchedLetters(reader, partition), origins, ledger, sender)
                         .run(start, end.getValue());
                 place.awaitedTopics(queues, knownTopics).forEach(name -> awaitedTopics.add(ownNames.toShort(name)));

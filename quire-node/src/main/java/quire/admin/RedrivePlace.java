@@ -50,19 +50,24 @@ final class RedrivePlace {
     private long offset;
 
     /** @param saved an offset that something else has committed counts, without exceptions */
-    RedrivePlace(Uuid topicId, @Nullable OffsetAndMetadata saved, long startOffset, LetterOrigins origins) {
+    RedrivePlace(
+            Uuid topicId,
+            @Nullable OffsetAndMetadata saved,
+            long startOffset,
+            LetterOrigins origins,
+            Set<String> knownTopics) {
         this.origins = origins;
         label = "redrive " + topicId;
         if (saved != null && saved.metadata().startsWith(label)) {
             offset = saved.offset();
-            parse(saved.metadata().substring(label.length()));
+            parse(saved.metadata().substring(label.length()), knownTopics);
         } else if (saved != null && !saved.metadata().startsWith("redrive ")) {
             offset = saved.offset();
         }
         pass(0, startOffset, Map.of(), Set.of());
     }
 
-    private void parse(String text) {
+    private void parse(String text, Set<String> knownTopics) {
         boolean hasFullNames = text.contains(FULL_NAMES);
         if (hasFullNames && origins.fullGroup() == null) {
             throw new UnsupportedVersionException(
@@ -75,7 +80,7 @@ final class RedrivePlace {
                         Long.parseLong(part.group(1)), Long.parseLong(part.group(2)), Long.parseLong(part.group(3)));
             } else if (part.group(4) != null) {
                 String name = part.group(4);
-                topic = hasFullNames ? name : origins.likelyStyleOf(name).toFull(name);
+                topic = hasFullNames ? name : origins.likelyFullNameOf(name, knownTopics);
             } else {
                 exceptions.put(
                         new TopicPartition(topic, Integer.parseInt(part.group(5))), Long.parseLong(part.group(6)));
