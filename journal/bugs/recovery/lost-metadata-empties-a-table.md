@@ -8,19 +8,33 @@ The copies were put back and the loss accepted, with every store whole. None of 
 
 **Cause.** Journals that the controllers didn't know were given up. That was meant to cost only what had been written there. But a cleaning copies all of a table's keys into its present journal, and frees the earlier pieces.
 
-**Fix.** The commit that begins the era gives such journals rows again (`ForgottenJournals`). They are unverified like all others, so their logs elect a leader, and the audit finds their pieces.
-What was written there is now kept too. No format changes.
+**Fix.** Such journals get rows again (`ForgottenJournals`). They are unverified like all others, so their logs elect a leader, and the audit finds their pieces.
+What was written there is now kept too.
+
+The first fix did that only in the commit that begins the era, for journals with two or three heard holders, up to the first gap, and never after a fork. Each of those limits still lost keys that lay on a running node's disk. They are gone:
+
+| Case | Now |
+|---|---|
+| A holder is heard after the era has begun | Rows are given back for as long as any journal is unverified. Nothing is served until then, and the audit has repaired nothing. A node drops no log before it is registered, and that commit has the row. |
+| Only one log, or a known node is down | The row waits for further logs as long as the known journals wait, which costs nothing. Then the longest log will do. A short log is a prefix of the true one, and the audit treats it like any accepted loss. |
+| Nobody holds an earlier journal | That one gets a row too, and goes on empty. |
+| Some journal has forked | They come back all the same. Only a partition whose route is in a forked journal stays there: the fork has its older keys, and what was acknowledged since. |
+
+A row that was given back is known by a loss that is recorded for it, without the epoch that an operator's acceptance leaves. So that needs no new field.
 
 | Other options | Why not |
 |---|---|
 | Keep the earlier pieces after a cleaning | Nobody knows how old a copy of the metadata may be, so they could never go. |
 | Have each log record its journal's kind | It needs a new cluster version, and helps no existing log. The journals come back as hot ones, in which no topic is born. |
-| Bring back a journal that one node holds | Its log may be short, and nothing is served while it waits for the others. |
-| Let two logs do, whoever is down | Our first version. The election then waited for a known node that was gone, and nothing was served where the cluster used to go on. It now takes three logs if a known node is unheard. |
-| Bring journals back after a fork too | A returning piece would displace what was acknowledged since, which the preview says is kept. |
+| Treat the rows just like known ones | Our very first version. The election then waited for a known node that was gone and held nothing, and nothing was served where the cluster used to go on. |
+| Delay the era until every known node is heard | One may never be, and the nodes that matter most aren't known. |
+| Take any log, however old | A node that was away through an earlier loss has pieces that would displace all that was written since. So the era now records the one before it. |
 
-**Left.** A journal stays forgotten if fewer than two of its nodes are heard when the loss is accepted, and so do all later ones. The preview can't tell whom the controllers will have heard, so it shows that worst case, and says so.
+**Left.** A journal stays forgotten if all its nodes are down until every known journal has a leader. To those who run, that looks just like a cluster that never had it, which must go on. The nodes set its messages aside when they return.
+Bringing it back then would displace what the partition has acknowledged since.
 
-**Tests.** `ForgottenJournalsTest`, `LostRoutesTest.aJournalThatOnlyLostMetadataKnewComesBack…`.
+Until a cluster from 0.2.0 is finalised, the era doesn't record the one before. After a second loss, a node that was away through the first can then bring back a log that was given up, if it is the first to be heard after the era has begun.
 
-**Cost.** The cluster keeps more hot journals than its layout asks for, and makes the quiet ones anew.
+**Tests.** `ForgottenJournalsTest`, and the cases of `LostRoutesTest` that name forgotten journals.
+
+**Cost.** The cluster keeps more hot journals than its layout asks for, and makes the quiet ones anew. `Lineage.Era` has one more field, from cluster version 2.

@@ -1,5 +1,7 @@
 package quire.controller;
 
+import quire.model.metadata.JournalRow;
+import quire.controller.recovery.ForgottenJournals;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -314,6 +316,7 @@ final class ActiveController {
         }
         journalFloors.raise(pending);
         elector.fillVacancies(pending);
+        ForgottenJournals.overdue(pending.topology(), state).forEach(row -> elector.electFromAnyLog(row, pending));
         if (balanceDue) {
             balanceDue = false;
             balance(pending);
@@ -324,6 +327,7 @@ final class ActiveController {
         List<AdminQueue.PendingReply> replies = history.hasBegunTenure() ? administer(pending) : List.of();
         pending.journals().stream()
                 .skip(state.topology().journals().size())
+                .filter(row -> !row.isUnverified())
                 .forEach(row -> pending.put(row.bornIn(state.lineage().era().number())));
         if (history.hasBegunTenure()) {
             decisionDue |= mover.hasWork();

@@ -149,7 +149,7 @@ public final class SimulatedCluster {
         consensus.acceptLoss();
     }
 
-    /** The same, but starts them too, and they hear no node before the new era. So the journals that they don't know stay forgotten. */
+    /** The same, but starts them too, and they hear no node before the new era. */
     public void acceptLossBeforeAnyNodeIsHeard() {
         var hellos = network().hold(envelope -> envelope.message() instanceof ControlMessage.Hello);
         acceptLossInQuorum();
@@ -193,6 +193,23 @@ public final class SimulatedCluster {
         others.forEach(node -> node.setDuty(NodeInfo.Duty.NORMAL));
         healAndSettle();
         return partition;
+    }
+
+    /** Adds three nodes, and a journal that only they hold. */
+    public int createJournalOnAddedNodes() {
+        List<SimulatedNode> added = List.of(addNode(), addNode(), addNode());
+        healAndSettle();
+        int journal = createPartition("other.added").journal();
+        healAndSettle();
+        if (!added.stream().map(SimulatedNode::id).toList().containsAll(topology().journal(journal).replicas())) {
+            throw world.violation("journal %d isn't on the added nodes; %s", journal, describe());
+        }
+        return journal;
+    }
+
+    /** For good. Once the controllers forget the journal, nothing can bring it back. */
+    public void retireNodesOf(int journal) {
+        topology().journal(journal).replicas().stream().map(this::node).forEach(SimulatedNode::retire);
     }
 
     public SimulatedPartition createPartition(String topic) {

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.protocol.NodeHistory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +79,7 @@ public final class SimulatedNetwork {
     private final RandomStream[] streams;
     private final List<Hold> holds = new ArrayList<>();
     private ObjIntConsumer<Envelope> meter = (_, _) -> {};
+    private int firstUnreportedJournal = Integer.MAX_VALUE;
     private double loss;
     private double duplication;
     private double straggling;
@@ -200,6 +202,18 @@ public final class SimulatedNetwork {
         return holds.getLast();
     }
 
+    /** From now on hellos tell of no log of this journal or a later one, as if all who hold them were down. */
+    public void leaveOutLogsFrom(int journal) {
+        firstUnreportedJournal = journal;
+    }
+
+    private ControlMessage.Hello withoutUnreportedLogs(ControlMessage.Hello hello) {
+        NodeHistory all = hello.history();
+        var logs = all.logs().stream().filter(log -> log.journal() < firstUnreportedJournal).toList();
+        var history = new NodeHistory(all.onDisk(), all.inMemory(), logs, all.highestTopicNumber());
+        return new ControlMessage.Hello(hello.clusterId(), hello.address(), hello.rack(), history, hello.maxProducers(), hello.build(), hello.clusterVersion());
+    }
+
     /** Messages that were being held are lost. */
     public void heal() {
         Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
@@ -221,7 +235,7 @@ public final class SimulatedNetwork {
     void send(NodeProcess sender, int to, Message message) {
         int from = sender.member.node();
         ByteWriter out = new ByteWriter();
-        MessageCodec.write(message, out);
+        MessageCodec.write(message instanceof ControlMessage.Hello hello ? withoutUnreportedLogs(hello) : message, out);
         byte[] bytes = out.toArray();
         world.absorb(Arrays.hashCode(bytes));
         meter.accept(new Envelope(from, to, message), bytes.length);

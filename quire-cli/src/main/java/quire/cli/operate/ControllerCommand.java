@@ -109,8 +109,8 @@ public final class ControllerCommand {
                       - Quotas and settings go back, and new passwords are forgotten. Revoked passwords work again, and a shorter
                         retention deletes messages, unless a node that is running now knows of the change.
                       - Journals that have already gone on without some nodes give up what only those nodes hold.
-                      - Journals that were added may be forgotten if nodes are down, or if any journal has gone on without
-                        some nodes. A partition that moved there loses what it wrote there, and a table all that was cleaned there.
+                      - Journals that were added are forgotten if all their nodes are down. A partition that moved there
+                        loses what it wrote there, and a table all that was cleaned there.
                     The offsets of every partition jump far ahead at its next write, so that none is used twice.
                     No partition is served until every journal works again.
                     Nodes that run on the lost metadata stop, and must be started again. Copy the data folders first if you may

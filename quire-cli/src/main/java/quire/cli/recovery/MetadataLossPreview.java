@@ -116,13 +116,13 @@ public final class MetadataLossPreview {
                         "Journal %d HAS FORKED. It keeps the log of nodes %s, and any other is set aside and copied afresh."
                                 .formatted(journal, nodes)));
         lines.addAll(fates);
-        if (kept.forks().isEmpty()
-                && keptNames.keySet().stream()
-                        .flatMap(id -> survey.copiesOf(id).stream())
-                        .anyMatch(this::isGivenUp)) {
+        if (keptNames.keySet().stream()
+                .flatMap(id -> survey.copiesOf(id).stream())
+                .anyMatch(copy -> copy.piece().journal() >= kept.journals())) {
             lines.add(
                     "That is the worst case for forgotten journals. They come back, and known topics lose nothing in them,"
-                            + " if the controllers hear all the nodes that they know, and two that hold each. So start every node first.");
+                            + " if the controllers hear a node that holds each. So start every node first."
+ + (kept.forks().isEmpty() ? "" : " A partition that has gone on in a forked journal keeps what it has there instead."));
         }
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
         displacedTenants.forEach(name -> lines.add("Tenant " + name

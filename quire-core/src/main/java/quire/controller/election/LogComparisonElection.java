@@ -190,24 +190,35 @@ final class LogComparisonElection {
      * was in sync when last heard of.
      */
     private Optional<JournalRow> electUnverified(JournalRow row, List<ReportedLog> answers, Topology topology) {
-        List<NodeInfo> absent = topology.nodes().values().stream()
-                .filter(node -> !node.isRunning())
-                .toList();
-        // Nodes that the table has never heard of need a moment to speak up too.
-        boolean isEarly = answers.stream()
-                .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
-        if (isEarly || answers.size() < row.replicas().size() || absent.stream().anyMatch(detector::mayBeStarting)) {
+        if (!isRollCallOver(row, answers, topology)) {
             return Optional.empty();
         }
         List<ReportedLog> logs =
                 answers.stream().filter(answer -> answer.log().end() > 0).toList();
         ReportedLog longest = Collections.max(answers, BY_LENGTH);
-        boolean enough = (absent.isEmpty() || logs.size() == answers.size())
+        boolean enough = (topology.nodes().values().stream().allMatch(NodeInfo::isRunning) || logs.size() == answers.size())
                 && (logs.size() >= JournalRow.MIN_COPIES
                         || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
         return enough && !longest.isBelow(row.floor())
                 ? Optional.of(makeLeader(longest, settled(row, answers)))
                 : Optional.empty();
+    }
+
+    Optional<JournalRow> electFromAnyLog(JournalRow row, Topology topology) {
+        List<ReportedLog> answers = answers(row, topology);
+        return isRollCallOver(row, answers, topology)
+                ? Optional.of(makeLeader(Collections.max(answers, BY_LENGTH), settled(row, answers)))
+                : Optional.empty();
+    }
+
+    private boolean isRollCallOver(JournalRow row, List<ReportedLog> answers, Topology topology) {
+        // Nodes that the table has never heard of need a moment to speak up too.
+        boolean isEarly = answers.stream()
+                .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
+        return !isEarly
+                && answers.size() >= row.replicas().size()
+                && topology.nodes().values().stream()
+                        .noneMatch(node -> !node.isRunning() && detector.mayBeStarting(node));
     }
 
     /**

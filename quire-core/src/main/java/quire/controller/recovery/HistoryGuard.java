@@ -156,8 +156,9 @@ public final class HistoryGuard {
                 state.version(),
                 era);
         pending.add(beginTenure());
-        pending.add(new Change.BeginEra(
-                new Lineage.Era(era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked, recalled)));
+        long firstTerm = hasQuorumAcceptedLoss() ? term : floors.termAbove(term);
+        int previous = state.versions().allows(2) ? era() : 0;
+        pending.add(new Change.BeginEra(new Lineage.Era(era, firstTerm, forked, recalled, previous)));
         pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         recordLoss(AcceptedLosses.METADATA, pending);
         for (JournalRow row : pending.journals()) {
@@ -167,17 +168,7 @@ public final class HistoryGuard {
         for (NodeInfo node : pending.nodes()) {
             pending.put(awaited(node.member(), node.address(), node.rack(), node.duty()));
         }
-        // Without a journal no topic is known. After a fork, a piece that came back would displace what was written
-        // since.
-        if (!pending.journals().isEmpty() && forked.isEmpty()) {
-            for (JournalRow row : ForgottenJournals.heldBy(heard.values(), pending.topology(), era())) {
-                heard.values().stream()
-                        .filter(holder -> row.inSync().contains(holder.member()))
-                        .forEach(holder -> listIfUnknown(holder.member(), holder.hello(), pending));
-                pending.put(row.unverified(era));
-            }
-        }
-        keepHeardLogs(pending);
+        keepHeardLogs(era(), era, pending);
     }
 
     /** Has the partitions that it affects jump above every offset that was given out. */
@@ -223,9 +214,22 @@ public final class HistoryGuard {
      * aren't registered count too: one that has been told to start again may hold the only current log.
      */
     public void keepHeardLogs(PendingCommit pending) {
-        if (pending.topology().journals().stream().anyMatch(JournalRow::isUnverified)) {
-            heard.values().forEach(holder -> keepLogsOf(holder.member(), holder.hello(), pending));
+        keepHeardLogs(state.lineage().era().previous(), era(), pending);
+    }
+
+    /** While a journal is unverified, nothing is served and the audit repairs nothing, so any log may still take its place. */
+    private void keepHeardLogs(int keptEra, int newEra, PendingCommit pending) {
+        if (pending.topology().journals().stream().noneMatch(JournalRow::isUnverified)) {
+            return;
         }
+        for (JournalRow row : ForgottenJournals.heldBy(heard.values(), pending.topology(), keptEra, newEra)) {
+            heard.values().stream()
+                    .filter(holder -> row.replicas().contains(holder.member().node()))
+                    .forEach(holder -> listIfUnknown(holder.member(), holder.hello(), pending));
+            pending.put(row);
+            recordLoss(row.id(), pending);
+        }
+        heard.values().forEach(holder -> keepLogsOf(holder.member(), holder.hello(), pending));
     }
 
     private void keepLogsOf(Member holder, ControlMessage.Hello hello, PendingCommit pending) {

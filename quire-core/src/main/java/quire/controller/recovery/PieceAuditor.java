@@ -132,7 +132,7 @@ public final class PieceAuditor {
 
     private void examine(PendingCommit pending) {
         RepairPlan plan =
-                new RepairPlan(state.topology(), reports.keySet(), state.audit().routesInDoubt());
+                new RepairPlan(state, reports.keySet());
         boolean allSound = plan.knowsAllJournals();
         for (var partition : unsoundPartitions().entrySet()) {
             // Each journal drops a deleted topic's pieces by itself.

@@ -1,5 +1,6 @@
 package quire.controller.recovery;
 
+import quire.model.metadata.ClusterState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,7 @@ import quire.model.metadata.Topology;
  * its route has gone on, and starts only rise.
  */
 final class RepairPlan {
+    private final ClusterState state;
     private final Topology topology;
     private final Set<Integer> reported;
     private final boolean routesInDoubt;
@@ -32,10 +34,11 @@ final class RepairPlan {
     private final List<Route> routes = new ArrayList<>();
 
     /** @param reported the journals whose pieces are known */
-    RepairPlan(Topology topology, Set<Integer> reported, boolean routesInDoubt) {
-        this.topology = topology;
+    RepairPlan(ClusterState state, Set<Integer> reported) {
+        this.state = state;
+        this.topology = state.topology();
         this.reported = reported;
-        this.routesInDoubt = routesInDoubt;
+        this.routesInDoubt = state.audit().routesInDoubt();
     }
 
     /** By journal. One with an empty list has only to report again. */
@@ -57,9 +60,10 @@ final class RepairPlan {
             return false;
         }
         HeldPiece routed = find(pieces, route.journal(), route.piece());
+        int firstBeyond = route.piece() + (routed == null ? 0 : 1);
         if (routesInDoubt
                 && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest
-                && highest.number() >= route.piece() + (routed == null ? 0 : 1)) {
+                && pieces.stream().anyMatch(piece -> piece.number() >= firstBeyond && mayDisplace(piece, route))) {
             routes.add(routeTo(highest, route));
             return false;
         }
@@ -75,6 +79,12 @@ final class RepairPlan {
         boolean isWhole = routed == null || checkHistory(routed, pieces);
         boolean hasOrphans = dropOrphans(routed, pieces);
         return isWhole && !awaitsSeals && !hasOrphans && knowsAllJournals();
+    }
+
+    /** A fork has all that the partition had before it moved, and what was acknowledged since. A forgotten journal yields to that. */
+    private boolean mayDisplace(HeldPiece piece, Route route) {
+        return !state.lineage().era().forkedJournals().contains(route.journal())
+                || !ForgottenJournals.isBroughtBack(topology.journal(piece.journal()), state);
     }
 
     /** A sealed piece is continued where it lies, since that journal is known to work. */

@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -54,8 +55,17 @@ public record AcceptedLosses(long offsetFloor, List<Loss> latest, boolean holdsD
     }
 
     private boolean follows(int journal, Route route, Topic topic) {
+        return lastOf(journal) instanceof Loss loss && loss.follows(route, topic);
+    }
+
+    /** Whether a loss of the journal was accepted together with the last loss of metadata, or after it. */
+    public boolean hasOneSinceThatOfMetadata(int journal) {
+        return lastOf(journal) instanceof Loss own && lastOf(METADATA) instanceof Loss all && own.version() >= all.version();
+    }
+
+    private @Nullable Loss lastOf(int journal) {
         int at = Collections.binarySearch(latest, new Loss(journal, 0, 0), BY_JOURNAL);
-        return at >= 0 && latest.get(at).follows(route, topic);
+        return at < 0 ? null : latest.get(at);
     }
 
     /**

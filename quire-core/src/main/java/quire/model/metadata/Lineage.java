@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import quire.model.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import quire.model.codec.ByteWriter;
  */
 public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Skip> givenUp) {
     static final Lineage EMPTY =
-            new Lineage(new Era(0, 0, List.of(), MetadataPosition.NONE), List.of(), List.of(), List.of());
+            new Lineage(new Era(0, 0, List.of(), MetadataPosition.NONE, 0), List.of(), List.of(), List.of());
     private static final int TENURES_KEPT = 256;
 
     /**
@@ -25,17 +26,18 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
      * @param term the quorum's when it began, or the one that it was then to skip to
      * @param forkedJournals those that had already gone on without the nodes that knew the lost history
      * @param recalled the latest state of the lost history whose revoked logins and longer retentions have been kept
+     * @param previous the era of the metadata that was kept
      */
-    public record Era(int number, long term, List<Integer> forkedJournals, MetadataPosition recalled) {
+    public record Era(int number, long term, List<Integer> forkedJournals, MetadataPosition recalled, @Since(2) int previous) {
         void write(ByteWriter out) {
             out.int32(number)
                     .int64(term)
                     .list(forkedJournals, (journal, o) -> o.int32(journal))
-                    .struct(recalled, MetadataPosition::write);
+                    .struct(recalled, MetadataPosition::write).int32(previous);
         }
 
         static Era read(ByteReader in) {
-            return new Era(in.int32(), in.int64(), in.list(ByteReader::int32), in.struct(MetadataPosition::read));
+            return new Era(in.int32(), in.int64(), in.list(ByteReader::int32), in.struct(MetadataPosition::read), in.int32());
         }
     }
 
@@ -114,7 +116,7 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
     }
 
     Lineage withRecalled(MetadataPosition upTo) {
-        return new Lineage(new Era(era.number(), era.term(), era.forkedJournals(), upTo), tenures, skipped, givenUp);
+        return new Lineage(new Era(era.number(), era.term(), era.forkedJournals(), upTo, era.previous()), tenures, skipped, givenUp);
     }
 
     public List<Skip> everSkipped() {

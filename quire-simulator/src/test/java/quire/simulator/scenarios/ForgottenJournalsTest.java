@@ -1,18 +1,19 @@
 package quire.simulator.scenarios;
 
+import quire.simulator.SimulatedNode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.JournalKind;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.TransactionalProducer;
 
-/** The controllers go back to before some journals were made, whose nodes are all running. */
+/** The controllers go back to before some journals were made. */
 class ForgottenJournalsTest {
     private static final Map<String, String> CLEANED =
             Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100");
@@ -66,12 +67,31 @@ class ForgottenJournalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The cleaned copy lies in a journal that stays forgotten",
-            withExceptions = AssertionError.class)
-    void aCleanedTableKeepsItsOldKeysThoughItsJournalsNodesAreHeardTooLate() {
+    void aCleanedTableKeepsItsOldKeysThoughItsJournalsNodesAreHeardAfterTheEraHasBegun() {
         assertThat(readAfterTheLoss(CLEANED, cluster::acceptLossBeforeAnyNodeIsHeard))
                 .contains("tea=1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing that runs knows of that journal, so nobody waits for it", withExceptions = AssertionError.class)
+    void aCleanedTableKeepsItsOldKeysThoughAllItsJournalsNodesReturnLater() {
+        SimulatedCluster grown = SimulatedCluster.withNodes(3).start();
+        SimulatedPartition table = grown.createTopic("acme.prices", 1, CLEANED).getFirst();
+        table.produce("tea=1").awaitAcknowledged();
+        Runnable rollBack = grown.backUpControllers();
+        int added = grown.createJournalOnAddedNodes();
+        table.moveTo(added);
+        table.produce("milk=2").awaitAcknowledged();
+        grown.runFor(ofSeconds(10));
+        grown.retireNodesOf(added);
+
+        rollBack.run();
+        grown.acceptLossInQuorum();
+        grown.healAndSettle();
+        grown.nodes().forEach(SimulatedNode::returnWithItsDisk);
+        grown.healAndSettle();
+
+        assertThat(table.readRecords().stream().map(record -> record.text())).contains("tea=1");
     }
 
     private List<String> readAfterTheLoss(Map<String, String> settings, Runnable acceptLoss) {

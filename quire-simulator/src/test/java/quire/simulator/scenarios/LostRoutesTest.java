@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import quire.simulator.SimulatedPartition;
+import java.util.function.IntConsumer;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,9 +114,9 @@ class LostRoutesTest extends LossStory {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void piecesInAJournalThatOnlyLostMetadataKnewAreLostIfItsNodesAreAway(boolean hasLeftIt) {
-        int added = writeInANewJournalAndRollBack(hasLeftIt);
+        int added = writeInANewJournalAndRollBack(hasLeftIt, cluster::retireNodesOf);
 
-        cluster.acceptLossBeforeAnyNodeIsHeard();
+        cluster.acceptLossInQuorum();
         settle();
         write("last");
 
@@ -125,7 +127,7 @@ class LostRoutesTest extends LossStory {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aJournalThatOnlyLostMetadataKnewComesBackIfItsNodesAreHeard(boolean hasLeftIt) {
-        writeInANewJournalAndRollBack(hasLeftIt);
+        writeInANewJournalAndRollBack(hasLeftIt, _ -> {});
 
         cluster.acceptLossInQuorum();
         settle();
@@ -134,16 +136,100 @@ class LostRoutesTest extends LossStory {
         assertThat(orders.consumeAll()).containsExactly("0", "there", "last");
     }
 
-    private int writeInANewJournalAndRollBack(boolean leavesIt) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJournalThatOnlyLostMetadataKnewComesBackFromASingleLog(boolean hasLeftIt) {
+        writeInANewJournalAndRollBack(hasLeftIt, added -> nodesOf(added).stream().skip(1).forEach(SimulatedNode::retire));
+
+        cluster.acceptLossInQuorum();
+        settle();
+        write("last");
+
+        assertThat(orders.consumeAll()).containsExactly("0", "there", "last");
+    }
+
+    @Test
+    void aForgottenJournalComesBackThoughNoNodeHoldsTheOneBeforeIt() {
         write("0");
         Runnable rollBack = cluster.backUpControllers();
-        int added = cluster.createTopic("other.added", 1, Map.of()).getFirst().journal();
+        int gone = cluster.createJournalOnAddedNodes();
+        orders.moveTo(gone);
+        write("lost");
+        cluster.createPartition("other.later");
         cluster.healAndSettle();
+        orders.moveTo(gone + 1);
+        write("there");
+        cluster.retireNodesOf(gone);
+
+        loseMetadata(rollBack);
+        write("last");
+
+        assertThat(orders.consumeAll()).containsExactly("0", "there", "last");
+    }
+
+    @Test
+    void aForgottenJournalComesBackThoughAnotherJournalHasForked() {
+        SimulatedPartition elsewhere = cluster.partitions().stream().filter(partition -> partition.journal() == b).findAny().orElseThrow();
+        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        elsewhere.moveTo(cluster.createJournalOnAddedNodes());
+        elsewhere.produce("there").awaitAcknowledged();
+        goOnUnawares.run();
+        write("on the fork");
+
+        letTheOthersObjectAndAcceptTheLoss();
+
+        assertThat(elsewhere.consumeAll()).containsExactly("there");
+        assertThat(orders.consumeAll()).containsExactly("on the fork");
+    }
+
+    @Test
+    void aForgottenJournalDoesNotDisplaceWhatAPartitionHasWrittenOnAFork() {
+        write("0");
+        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        orders.moveTo(cluster.createJournalOnAddedNodes());
+        write("there");
+        goOnUnawares.run();
+        write("on the fork");
+
+        letTheOthersObjectAndAcceptTheLoss();
+
+        assertThat(orders.consumeAll()).containsExactly("0", "on the fork");
+        assertThat(cluster.nodes().stream().flatMap(node -> node.filesHolding("there").stream()))
+                .anyMatch(file -> file.startsWith("given-up-"));
+    }
+
+    @Test
+    void aLogThatAnEarlierLossGaveUpDoesNotComeBackAtTheNext() {
+        int added = writeInANewJournalAndRollBack(false, journal -> {
+            orders.moveTo(c);
+            orders.moveTo(journal);
+            cluster.retireNodesOf(journal);
+        });
+        cluster.acceptLossInQuorum();
+        settle();
+        write("since");
+        cluster.backUpControllers().run();
+        cluster.nodes().forEach(SimulatedNode::kill);
+
+        cluster.acceptLossBeforeAnyNodeIsHeard();
+        cluster.nodes().getLast().returnWithItsDisk();
+        cluster.runFor(ofSeconds(5));
+        settle();
+
+        assertThat(cluster.topology().journals()).hasSize(added);
+        assertThat(orders.consumeAll()).containsExactly("0", "since");
+    }
+
+    private int writeInANewJournalAndRollBack(boolean leavesIt, IntConsumer beforeTheLoss) {
+        write("0");
+        Runnable rollBack = cluster.backUpControllers();
+        int added = cluster.createJournalOnAddedNodes();
         orders.moveTo(added);
         write("there");
         if (leavesIt) {
             orders.moveTo(c);
         }
+        beforeTheLoss.accept(added);
         rollBack.run();
         return added;
     }
