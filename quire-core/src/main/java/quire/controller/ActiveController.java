@@ -1,7 +1,5 @@
 package quire.controller;
 
-import quire.model.metadata.JournalRow;
-import quire.controller.recovery.ForgottenJournals;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -26,6 +24,7 @@ import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
 import quire.controller.policy.MovePolicy;
 import quire.controller.recovery.CatalogRescue;
+import quire.controller.recovery.ForgottenJournals;
 import quire.controller.recovery.HistoryGuard;
 import quire.controller.recovery.IdFloors;
 import quire.controller.recovery.NodeHello;

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node gets a new address, and the settings have only those of the seeds, 1 to 3. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -64,7 +63,6 @@ class MovedVotersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a whole disk is followed to a new address", withExceptions = AssertionError.class)
     void theOthersElectALeaderThoughOneMovedVoterHasLostItsDisk() throws IOException {
         try (Voters voters = new Voters(root, 3, 5)) {
             foundAndSeatThreeToFive(voters);

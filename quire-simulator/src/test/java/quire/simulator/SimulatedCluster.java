@@ -201,7 +201,10 @@ public final class SimulatedCluster {
         healAndSettle();
         int journal = createPartition("other.added").journal();
         healAndSettle();
-        if (!added.stream().map(SimulatedNode::id).toList().containsAll(topology().journal(journal).replicas())) {
+        if (!added.stream()
+                .map(SimulatedNode::id)
+                .toList()
+                .containsAll(topology().journal(journal).replicas())) {
             throw world.violation("journal %d isn't on the added nodes; %s", journal, describe());
         }
         return journal;

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import quire.protocol.NodeHistory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import quire.model.codec.ByteWriter;
 import quire.model.metadata.JournalRequest;
 import quire.protocol.ControlMessage;
 import quire.protocol.MessageCodec;
+import quire.protocol.NodeHistory;
 import quire.protocol.ReplicationMessage;
 
 /** Carries messages as bytes. While calm it keeps each lane of each link in order, as TCP does. */
@@ -209,9 +209,18 @@ public final class SimulatedNetwork {
 
     private ControlMessage.Hello withoutUnreportedLogs(ControlMessage.Hello hello) {
         NodeHistory all = hello.history();
-        var logs = all.logs().stream().filter(log -> log.journal() < firstUnreportedJournal).toList();
+        var logs = all.logs().stream()
+                .filter(log -> log.journal() < firstUnreportedJournal)
+                .toList();
         var history = new NodeHistory(all.onDisk(), all.inMemory(), logs, all.highestTopicNumber());
-        return new ControlMessage.Hello(hello.clusterId(), hello.address(), hello.rack(), history, hello.maxProducers(), hello.build(), hello.clusterVersion());
+        return new ControlMessage.Hello(
+                hello.clusterId(),
+                hello.address(),
+                hello.rack(),
+                history,
+                hello.maxProducers(),
+                hello.build(),
+                hello.clusterVersion());
     }
 
     /** Messages that were being held are lost. */

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.model.metadata.Controllers;
+import quire.node.disk.KnownControllersFile;
 
 /** The nodes in --controllers, 1 to 3, are no longer the controllers. */
 class SeedsTest {
@@ -118,6 +122,48 @@ class SeedsTest {
 
         awaitTheTopicAt(1, 4, 5);
         cluster.awaitReady();
+    }
+
+    @Test
+    void theWholeClusterMovesThoughAControllerThatIsNoSeedHasLostItsDisk() {
+        cluster.quireWithInput("paid\n", "produce", "orders").checked();
+        setControllers("1,4,5");
+        cluster.nodes().forEach(NodeProcess::terminate);
+        Directories.delete(cluster.node(4).data());
+        cluster.nodes().forEach(node -> node.moveTo(cluster.sparePort()));
+
+        cluster.startStopped();
+
+        cluster.awaitReady();
+        assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("paid\n");
+    }
+
+    /** As after a crash just after the change. */
+    @Test
+    void theWholeClusterMovesThoughEverySavedListNamesEarlierControllers() throws IOException {
+        setControllers("1,2,6");
+        Path list = cluster.node(1).data().resolve("controllers.known");
+        Await.until(
+                "node 1 has saved its list",
+                LIMIT,
+                () -> savedControllers(cluster.node(1)).equals(List.of(1, 2, 6)));
+        byte[] outdated = Files.readAllBytes(list);
+        setControllers("1,4,5");
+        cluster.killAll();
+        for (NodeProcess node : cluster.nodes()) {
+            Files.write(node.data().resolve(list.getFileName()), outdated);
+            node.moveTo(cluster.sparePort());
+        }
+
+        cluster.startStopped();
+
+        awaitTheTopicAt(1, 4, 5);
+        cluster.awaitReady();
+    }
+
+    private static List<Integer> savedControllers(NodeProcess node) {
+        return new KnownControllersFile(node.data())
+                .known().stream().map(Controllers.Seat::node).toList();
     }
 
     private void setControllers(String ids) {

@@ -122,7 +122,9 @@ public final class MetadataLossPreview {
             lines.add(
                     "That is the worst case for forgotten journals. They come back, and known topics lose nothing in them,"
                             + " if the controllers hear a node that holds each. So start every node first."
- + (kept.forks().isEmpty() ? "" : " A partition that has gone on in a forked journal keeps what it has there instead."));
+                            + (kept.forks().isEmpty()
+                                    ? ""
+                                    : " A partition that has gone on in a forked journal keeps what it has there instead."));
         }
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
         displacedTenants.forEach(name -> lines.add("Tenant " + name

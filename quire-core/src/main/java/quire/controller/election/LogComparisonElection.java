@@ -196,9 +196,10 @@ final class LogComparisonElection {
         List<ReportedLog> logs =
                 answers.stream().filter(answer -> answer.log().end() > 0).toList();
         ReportedLog longest = Collections.max(answers, BY_LENGTH);
-        boolean enough = (topology.nodes().values().stream().allMatch(NodeInfo::isRunning) || logs.size() == answers.size())
-                && (logs.size() >= JournalRow.MIN_COPIES
-                        || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
+        boolean enough =
+                (topology.nodes().values().stream().allMatch(NodeInfo::isRunning) || logs.size() == answers.size())
+                        && (logs.size() >= JournalRow.MIN_COPIES
+                                || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
         return enough && !longest.isBelow(row.floor())
                 ? Optional.of(makeLeader(longest, settled(row, answers)))
                 : Optional.empty();

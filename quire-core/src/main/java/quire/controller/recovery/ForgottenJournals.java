@@ -36,7 +36,10 @@ public final class ForgottenJournals {
      * @param newEra the one that follows the loss
      */
     static List<JournalRow> heldBy(Collection<NodeHello> nodes, Topology known, int keptEra, int newEra) {
-        int lostEra = nodes.stream().mapToInt(ForgottenJournals::eraOf).filter(era -> era < newEra).reduce(keptEra, Math::max);
+        int lostEra = nodes.stream()
+                .mapToInt(ForgottenJournals::eraOf)
+                .filter(era -> era < newEra)
+                .reduce(keptEra, Math::max);
         var holders = new TreeMap<Integer, List<Member>>();
         for (NodeHello node : nodes) {
             for (NodeHistory.HeldLog log : node.hello().history().logs()) {

@@ -131,8 +131,7 @@ public final class PieceAuditor {
     }
 
     private void examine(PendingCommit pending) {
-        RepairPlan plan =
-                new RepairPlan(state, reports.keySet());
+        RepairPlan plan = new RepairPlan(state, reports.keySet());
         boolean allSound = plan.knowsAllJournals();
         for (var partition : unsoundPartitions().entrySet()) {
             // Each journal drops a deleted topic's pieces by itself.

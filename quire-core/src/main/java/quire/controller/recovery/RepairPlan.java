@@ -1,6 +1,5 @@
 package quire.controller.recovery;
 
-import quire.model.metadata.ClusterState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +13,7 @@ import quire.model.entry.Handoff;
 import quire.model.entry.Payload.Hole;
 import quire.model.entry.Payload.Unlisting;
 import quire.model.entry.SealedPiece;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topology;

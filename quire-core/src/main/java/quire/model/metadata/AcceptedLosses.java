@@ -1,10 +1,10 @@
 package quire.model.metadata;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -60,7 +60,9 @@ public record AcceptedLosses(long offsetFloor, List<Loss> latest, boolean holdsD
 
     /** Whether a loss of the journal was accepted together with the last loss of metadata, or after it. */
     public boolean hasOneSinceThatOfMetadata(int journal) {
-        return lastOf(journal) instanceof Loss own && lastOf(METADATA) instanceof Loss all && own.version() >= all.version();
+        return lastOf(journal) instanceof Loss own
+                && lastOf(METADATA) instanceof Loss all
+                && own.version() >= all.version();
     }
 
     private @Nullable Loss lastOf(int journal) {

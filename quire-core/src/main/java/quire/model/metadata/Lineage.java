@@ -1,11 +1,11 @@
 package quire.model.metadata;
 
-import quire.model.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 
 /**
  * Which history the metadata belongs to: who made each of its versions, and when loss was last accepted. Immutable.
@@ -28,16 +28,23 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
      * @param recalled the latest state of the lost history whose revoked logins and longer retentions have been kept
      * @param previous the era of the metadata that was kept
      */
-    public record Era(int number, long term, List<Integer> forkedJournals, MetadataPosition recalled, @Since(2) int previous) {
+    public record Era(
+            int number,
+            long term,
+            List<Integer> forkedJournals,
+            MetadataPosition recalled,
+            @Since(2) int previous) {
         void write(ByteWriter out) {
             out.int32(number)
                     .int64(term)
                     .list(forkedJournals, (journal, o) -> o.int32(journal))
-                    .struct(recalled, MetadataPosition::write).int32(previous);
+                    .struct(recalled, MetadataPosition::write)
+                    .int32(previous);
         }
 
         static Era read(ByteReader in) {
-            return new Era(in.int32(), in.int64(), in.list(ByteReader::int32), in.struct(MetadataPosition::read), in.int32());
+            return new Era(
+                    in.int32(), in.int64(), in.list(ByteReader::int32), in.struct(MetadataPosition::read), in.int32());
         }
     }
 
@@ -116,7 +123,11 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
     }
 
     Lineage withRecalled(MetadataPosition upTo) {
-        return new Lineage(new Era(era.number(), era.term(), era.forkedJournals(), upTo, era.previous()), tenures, skipped, givenUp);
+        return new Lineage(
+                new Era(era.number(), era.term(), era.forkedJournals(), upTo, era.previous()),
+                tenures,
+                skipped,
+                givenUp);
     }
 
     public List<Skip> everSkipped() {

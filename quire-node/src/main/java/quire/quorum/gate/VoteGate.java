@@ -112,7 +112,7 @@ public record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
         }
         long keptByOthers = survey.countWith(DiskState.KEPT);
         long kept = keptByOthers + (own.disk() == DiskState.KEPT ? 1 : 0);
-        if (survey.answers().size() >= majority && kept >= majority) {
+        if (survey.countAccountedFor() >= majority && kept >= majority) {
             return true;
         }
         // A commit is on a majority of the disks, so it takes a majority that have lost nothing to be sure of meeting

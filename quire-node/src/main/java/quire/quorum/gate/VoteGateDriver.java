@@ -153,6 +153,12 @@ public final class VoteGateDriver {
         survey = everyone.without(strangers, clusterId());
     }
 
+    /** See {@link VoterSurvey#displaced}. The question must have been asked since this start. */
+    public synchronized void heardOfDisplaced(int voter) {
+        everyone = everyone.withDisplaced(voter);
+        survey = everyone.without(strangers, clusterId());
+    }
+
     /**
      * Covers only the voters that are held up now, so that it can't excuse a later start that nobody has judged.
      *

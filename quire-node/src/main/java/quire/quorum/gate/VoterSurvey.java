@@ -14,10 +14,12 @@ import quire.quorum.disk.DiskState;
  *
  * @param answers by voter; one that has since gone silent has none
  * @param tried the voters that have answered or failed to, at least once
+ * @param displaced the voters whose ids were found at other addresses, on disks that have lost their seats
  */
-public record VoterSurvey(int self, List<Integer> others, Map<Integer, VoterReport> answers, Set<Integer> tried) {
+public record VoterSurvey(
+        int self, List<Integer> others, Map<Integer, VoterReport> answers, Set<Integer> tried, Set<Integer> displaced) {
     static VoterSurvey begin(int self, List<Integer> others) {
-        return new VoterSurvey(self, others, Map.of(), Set.of());
+        return new VoterSurvey(self, others, Map.of(), Set.of(), Set.of());
     }
 
     /** @param answer null if the voter gave none */
@@ -26,7 +28,13 @@ public record VoterSurvey(int self, List<Integer> others, Map<Integer, VoterRepo
         nextAnswers.compute(voter, (id, earlier) -> answer);
         Set<Integer> nextTried = new HashSet<>(tried);
         nextTried.add(voter);
-        return new VoterSurvey(self, others, nextAnswers, nextTried);
+        return new VoterSurvey(self, others, nextAnswers, nextTried, displaced);
+    }
+
+    VoterSurvey withDisplaced(int voter) {
+        Set<Integer> next = new HashSet<>(displaced);
+        next.add(voter);
+        return new VoterSurvey(self, others, answers, tried, next);
     }
 
     /** Leaves out the voters whose disks belong to some other cluster. */
@@ -34,7 +42,7 @@ public record VoterSurvey(int self, List<Integer> others, Map<Integer, VoterRepo
         Map<Integer, VoterReport> ours = new TreeMap<>(answers);
         ours.values()
                 .removeIf(answer -> answer.clusterId() != clusterId && answer.clusterId() != VoterReport.NO_CLUSTER);
-        return new VoterSurvey(self, others, ours, tried);
+        return new VoterSurvey(self, others, ours, tried, displaced);
     }
 
     /**
@@ -54,7 +62,7 @@ public record VoterSurvey(int self, List<Integer> others, Map<Integer, VoterRepo
                             || Collections.frequency(clusters, theirs) >= majority());
             return strangers.contains(answer.getKey()) && !isVouchedFor;
         });
-        return new VoterSurvey(self, others, ours, tried);
+        return new VoterSurvey(self, others, ours, tried, displaced);
     }
 
     public int majority() {
@@ -67,6 +75,13 @@ public record VoterSurvey(int self, List<Integer> others, Map<Integer, VoterRepo
 
     boolean allAnswered() {
         return answers.size() == others.size();
+    }
+
+    /** One that is displaced says as much as an empty disk would at its own address: that its disk is the bad one. */
+    long countAccountedFor() {
+        return others.stream()
+                .filter(voter -> answers.containsKey(voter) || displaced.contains(voter))
+                .count();
     }
 
     List<Integer> silent() {

@@ -50,7 +50,11 @@ public record AddressBook(QuorumConfig config, NodeKnowledge node, MovedVoters m
     /** Where else a silent voter may be. None of it is believed until the voter has answered there. */
     List<Voter> leadsTo(Roster.Seat seat) {
         int id = seat.voter().id();
-        return Stream.of(moved.lastCalledFrom(id), node.advertised(id), find(node.controllers(), id))
+        return Stream.of(
+                        moved.lastCalledFrom(id),
+                        node.advertised(id),
+                        moved.rumouredAt(id),
+                        find(node.controllers(), id))
                 .flatMap(Optional::stream)
                 .filter(lead -> !lead.equals(addressOf(seat)))
                 .distinct()

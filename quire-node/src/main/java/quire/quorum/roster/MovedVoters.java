@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import quire.quorum.QuorumConfig.Voter;
 import quire.quorum.gate.Roster;
 import quire.quorum.gate.Standing;
+import quire.quorum.gate.VoterReport;
 
 /**
  * The voters that were found at other addresses than their roster's, as after a move of the whole cluster. Only a leader can change the
@@ -19,6 +20,7 @@ final class MovedVoters {
     private final NodeKnowledge node;
     private final Map<Integer, Voter> found = new ConcurrentHashMap<>();
     private final Map<Integer, Voter> callers = new ConcurrentHashMap<>();
+    private final Map<Integer, Voter> rumours = new ConcurrentHashMap<>();
     private final Set<Integer> justFound = ConcurrentHashMap.newKeySet();
     private volatile Set<Integer> silent = Set.of();
     private volatile boolean hasLeader;
@@ -40,6 +42,15 @@ final class MovedVoters {
         return Optional.ofNullable(callers.get(voter));
     }
 
+    /** A seed has been called from there. */
+    void heardOf(Voter rumoured) {
+        rumours.put(rumoured.id(), rumoured);
+    }
+
+    Optional<Voter> rumouredAt(int voter) {
+        return Optional.ofNullable(rumours.get(voter));
+    }
+
     /** One that has fallen silent again may return at its roster's address. */
     void review(Set<Integer> silentNow, boolean hasLeaderNow) {
         found.keySet().removeIf(voter -> !justFound.remove(voter) && silentNow.contains(voter));
@@ -51,15 +62,27 @@ final class MovedVoters {
         boolean isVouchedFor =
                 node.controllers().contains(at) || (!hasLeader && theirs.isWhole() && at.equals(callers.get(at.id())));
         if (isVouchedFor
-                && silent.contains(at.id())
-                && theirs.clusterId() == own.clusterId()
-                && theirs.roster().id() == own.roster().id()
-                && own.roster().seat(at.id()).orElse(null) instanceof Roster.Seat seat
-                && !seat.voter().equals(at)
-                && !seat.outdated().contains(at)) {
+                && isAtANewAddress(at, theirs, own)
+                && theirs.roster().id() == own.roster().id()) {
             justFound.add(at.id());
             found.put(at.id(), at);
         }
+    }
+
+    /** Whether the voter has moved without its seat's disk. It isn't followed, and has no vote until a new roster seats it. */
+    boolean isDisplaced(Voter at, Standing theirs, Standing own) {
+        boolean hasLostTheSeat = theirs.roster().id() == own.roster().id()
+                ? !theirs.isWhole() && !theirs.mayVote()
+                : theirs.roster().isNone() || own.supersedes(theirs);
+        return hasLostTheSeat && own.clusterId() != VoterReport.NO_CLUSTER && isAtANewAddress(at, theirs, own);
+    }
+
+    private boolean isAtANewAddress(Voter at, Standing theirs, Standing own) {
+        return silent.contains(at.id())
+                && theirs.clusterId() == own.clusterId()
+                && own.roster().seat(at.id()).orElse(null) instanceof Roster.Seat seat
+                && !seat.voter().equals(at)
+                && !seat.outdated().contains(at);
     }
 
     /** A new roster has the addresses that its voters were found at. */

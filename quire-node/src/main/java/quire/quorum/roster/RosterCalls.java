@@ -2,6 +2,8 @@ package quire.quorum.roster;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import quire.controller.commit.Quorum;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -12,20 +14,37 @@ import quire.quorum.gate.Standing;
 import quire.quorum.transport.QuorumFrame;
 import quire.quorum.transport.VoterLinks;
 
-/** The two questions that nodes ask each other whatever their rosters. Both block. */
+/** The questions that nodes ask each other whatever their rosters. All block. */
 public record RosterCalls(Voter caller, VoterLinks links) {
     int self() {
         return caller.id();
     }
 
-    /** The question says where this node is, in case it has moved. */
     Standing standingOf(Voter node, Standing own) throws IOException {
-        return call(
-                        node,
-                        QuorumFrame.Kind.STANDING,
-                        own,
-                        new ByteWriter().struct(caller, Voter::write).toArray())
-                .struct(Standing::read);
+        return askStanding(node, Set.of(), own).struct(Standing::read);
+    }
+
+    /** Where those nodes have last called that one from. An earlier release names none. */
+    List<Voter> whereaboutsKnownTo(Voter node, Set<Integer> sought, Standing own) throws IOException {
+        ByteReader in = askStanding(node, sought, own);
+        return in.struct(Standing::read).clusterId() != own.clusterId() || in.isAtEnd()
+                ? List.of()
+                : in.structs(Voter::read);
+    }
+
+    /** The question says where this node is, in case it has moved. */
+    private ByteReader askStanding(Voter node, Set<Integer> sought, Standing own) throws IOException {
+        var question = new ByteWriter().struct(caller, Voter::write).list(sought, (id, out) -> out.int32(id));
+        return call(node, QuorumFrame.Kind.STANDING, own, question.toArray());
+    }
+
+    /** The nodes that such a question asks about. */
+    static List<Integer> soughtBy(QuorumFrame question) {
+        var in = new ByteReader(question.body());
+        if (!in.isAtEnd()) {
+            in.struct(Voter::read);
+        }
+        return in.isAtEnd() ? List.of() : in.list(ByteReader::int32);
     }
 
     /** Any snapshot that a node holds under a roster has all that earlier rosters committed. The founders began with nothing. */

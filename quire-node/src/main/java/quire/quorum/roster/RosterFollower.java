@@ -71,11 +71,28 @@ public final class RosterFollower implements AutoCloseable {
         ask(node, (theirs, _) -> adoptIfDue(node, theirs, hasCalled));
     }
 
-    /** Finds out whether a silent voter has moved, perhaps after a change of roster that this one has missed. */
-    void lookFor(Roster.Seat seat, boolean hasLeader) {
+    /** Every node calls its seeds, but their greetings tell only of the controllers that they know, which may be earlier ones. */
+    void askSeedsAbout(Set<Integer> silent) {
+        for (Voter seed : book.config().others()) {
+            ask(seed, (theirs, own) -> {
+                calls.whereaboutsKnownTo(seed, silent, own).forEach(book.moved()::heardOf);
+                adoptIfDue(seed, theirs, false);
+            });
+        }
+    }
+
+    /**
+     * Finds out whether a silent voter has moved, perhaps after a change of roster that this one has missed.
+     *
+     * @param onDisplaced run if it has moved without the seat's disk
+     */
+    void lookFor(Roster.Seat seat, boolean hasLeader, Runnable onDisplaced) {
         for (Voter lead : book.leadsTo(seat)) {
             ask(lead, (theirs, own) -> {
                 book.moved().onAnswer(lead, theirs, own);
+                if (book.moved().isDisplaced(lead, theirs, own)) {
+                    onDisplaced.run();
+                }
                 if (!hasLeader) {
                     adoptIfDue(lead, theirs, false);
                 }

@@ -23,6 +23,7 @@ import quire.quorum.disk.VoterIdentity;
 import quire.quorum.gate.Roster;
 import quire.quorum.gate.Standing;
 import quire.quorum.gate.VoteGate;
+import quire.quorum.gate.VoteGateDriver;
 import quire.quorum.gate.VoterReport;
 import quire.quorum.ratis.VoterRun;
 import quire.quorum.transport.QuorumFrame;
@@ -153,7 +154,15 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         silent.removeAll(status.logEndByVoter().keySet());
         book.moved().review(silent, hasLeader);
         links.reseat(voters());
-        silent.forEach(voter -> roster.seat(voter).ifPresent(seat -> follower.lookFor(seat, hasLeader)));
+        Optional<VoteGateDriver> asker = run.get().map(VoterRun::keeper);
+        for (int voter : silent) {
+            Runnable onDisplaced = () -> asker.ifPresent(keeper -> keeper.heardOfDisplaced(voter));
+            roster.seat(voter).ifPresent(seat -> follower.lookFor(seat, hasLeader, onDisplaced));
+        }
+        // The founders have their addresses in the settings.
+        if (!status.mayVote() && !silent.isEmpty() && roster.generation() > 0) {
+            follower.askSeedsAbout(silent);
+        }
         if (!hasLeader || book.node().controllers().stream().anyMatch(named -> !roster.has(named.id()))) {
             follower.askAround(roster);
         }
@@ -234,10 +243,18 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         }
         byte[] body = kind == QuorumFrame.Kind.COPY ? copy(request, own) : QuorumFrame.EMPTY;
         if (kind == QuorumFrame.Kind.STANDING) {
+            List<Voter> whereabouts = List.of();
             if (own.clusterId() != VoterReport.NO_CLUSTER && own.clusterId() == request.clusterId()) {
                 ticket.save();
+                whereabouts = RosterCalls.soughtBy(request).stream()
+                        .distinct()
+                        .flatMap(id -> book.node().advertised(id).stream())
+                        .toList();
             }
-            body = new ByteWriter().struct(own, Standing::write).toArray();
+            body = new ByteWriter()
+                    .struct(own, Standing::write)
+                    .structs(whereabouts, Voter::write)
+                    .toArray();
         }
         return Optional.of(new QuorumFrame(
                 body.length == 0 ? QuorumFrame.Kind.REFUSED : QuorumFrame.Kind.ANSWER,

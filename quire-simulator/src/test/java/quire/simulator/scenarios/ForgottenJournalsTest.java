@@ -1,15 +1,15 @@
 package quire.simulator.scenarios;
 
-import quire.simulator.SimulatedNode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.JournalKind;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.TransactionalProducer;
 
@@ -73,7 +73,9 @@ class ForgottenJournalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing that runs knows of that journal, so nobody waits for it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Nothing that runs knows of that journal, so nobody waits for it",
+            withExceptions = AssertionError.class)
     void aCleanedTableKeepsItsOldKeysThoughAllItsJournalsNodesReturnLater() {
         SimulatedCluster grown = SimulatedCluster.withNodes(3).start();
         SimulatedPartition table = grown.createTopic("acme.prices", 1, CLEANED).getFirst();

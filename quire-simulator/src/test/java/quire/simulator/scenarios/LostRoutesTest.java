@@ -1,12 +1,10 @@
 package quire.simulator.scenarios;
 
-import quire.simulator.SimulatedPartition;
-import java.util.function.IntConsumer;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +12,7 @@ import quire.feature.moves.protocol.MoveMessage;
 import quire.model.OffsetGaps.Gap;
 import quire.model.Outcome;
 import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
 import quire.storage.disk.SimulatedDisk;
 
 /** The controllers go back to metadata from before some of a partition's moves. */
@@ -139,7 +138,8 @@ class LostRoutesTest extends LossStory {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aJournalThatOnlyLostMetadataKnewComesBackFromASingleLog(boolean hasLeftIt) {
-        writeInANewJournalAndRollBack(hasLeftIt, added -> nodesOf(added).stream().skip(1).forEach(SimulatedNode::retire));
+        writeInANewJournalAndRollBack(
+                hasLeftIt, added -> nodesOf(added).stream().skip(1).forEach(SimulatedNode::retire));
 
         cluster.acceptLossInQuorum();
         settle();
@@ -169,7 +169,10 @@ class LostRoutesTest extends LossStory {
 
     @Test
     void aForgottenJournalComesBackThoughAnotherJournalHasForked() {
-        SimulatedPartition elsewhere = cluster.partitions().stream().filter(partition -> partition.journal() == b).findAny().orElseThrow();
+        SimulatedPartition elsewhere = cluster.partitions().stream()
+                .filter(partition -> partition.journal() == b)
+                .findAny()
+                .orElseThrow();
         Runnable goOnUnawares = backUpControllersWithTheirStores();
         elsewhere.moveTo(cluster.createJournalOnAddedNodes());
         elsewhere.produce("there").awaitAcknowledged();
