@@ -14,6 +14,10 @@ running members, isn't brought back.
 
 **Cost.** Nothing, unless a cluster's only accepted losses are from that release. There, reading a commit from before the loss waits for the partition's leader. For a partition that has moved, so does one from before its present leader.
 
-**What remains.** Nothing is moved back while the leader runs 0.2.0, or once a later release has accepted a loss too. A commit that lies in that loss's gap must read back as it is.
+**After a later loss.** At first nothing was moved back once a later release had accepted a loss too, since a commit in that loss's gap must read back as it is. Now the commits that bear 27be2b82's mark still are.
+If one of those lies in the gap, it reads back as the gap's start, which leads to the same next message. Asking the leader about its gaps would be exact, but a partition has none until it has jumped.
 
-**Tests.** `OldCommitsTest.anIdleGroupResumes…` and the two after it.
+**What remains.** Nothing is moved back while the partition's leader runs 0.2.0, which knows no such question. Waiting for its upgrade would stop the group for as long as a rolling upgrade lasts, and a coordinator of 0.2.0 would answer anyway.
+`OldCommitsTest.anIdleGroupResumesThereThough…` is expected to fail. After a later loss, a commit with its client's own epoch is left to that client, which can ask the leader itself.
+
+**Tests.** `OldCommitsTest.anIdleGroupResumes…` and those after it.

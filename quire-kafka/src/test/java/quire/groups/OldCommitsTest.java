@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Broker;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.cluster.TopicIds;
@@ -92,6 +93,41 @@ class OldCommitsTest {
                 "");
 
         goOnFromTwoMessages(node);
+
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    @Test
+    void anIdleGroupResumesThereAfterALaterLossToo() {
+        storeOffsetFive(apart, -1 - row(node).epoch(), "");
+        goOnFromTwoMessages(node);
+
+        acceptALaterLoss();
+
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    @Test
+    void aCommitWithoutAMarkStaysAfterALaterLoss() {
+        storeOffsetFive(apart, row(node).epoch(), "");
+        goOnFromTwoMessages(node);
+
+        acceptALaterLoss();
+
+        assertThat(resumesAt()).isEqualTo(5);
+    }
+
+    private void acceptALaterLoss() {
+        node.broker.change(new Change.RecordLoss(row(node).id(), Long.MAX_VALUE, 1L << 40));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Release 0.2.0 can't be asked where an epoch ended", withExceptions = AssertionError.class)
+    void anIdleGroupResumesThereThoughItsPartitionsLeaderRunsTheLastRelease() {
+        storeOffsetFive(apart, -1 - row(node).epoch(), "");
+        goOnFromTwoMessages(node);
+
+        node.broker.setLeader(row(node).id(), GroupsFixture.OTHER_NODE);
 
         assertThat(resumesAt()).isEqualTo(2);
     }

@@ -43,8 +43,7 @@ public final class ReusedOffsets {
 
     /** Takes the commits as they are stored. Fails, retriably, while a leader that it needs doesn't answer. */
     CompletableFuture<OffsetFetchResponseGroup> moveBack(RequestContext context, OffsetFetchResponseGroup group) {
-        if (broker.cluster().acceptedLosses().offsetFloor() != 0
-                || !broker.cluster().hasAcceptedLoss()) {
+        if (!broker.cluster().hasAcceptedLoss() || (hasLaterLoss() && !hasMarks(group))) {
             return completedFuture(group);
         }
         // Java's client asks the leader itself if it is given an epoch, and can then tell its application.
@@ -57,6 +56,17 @@ public final class ReusedOffsets {
                 .thenApply(_ -> group);
     }
 
+    /** Commits in its gap must read back as they are. One that bears 27be2b82's mark is at worst moved to the gap's start. */
+    private boolean hasLaterLoss() {
+        return broker.cluster().acceptedLosses().offsetFloor() != 0;
+    }
+
+    private static boolean hasMarks(OffsetFetchResponseGroup group) {
+        return group.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(StoredCommits::isMarked);
+    }
+
     private List<Doubt> doubtsIn(OffsetFetchResponseGroup group, boolean asksItself) {
         List<Doubt> doubts = new ArrayList<>();
         for (var offsets : group.topics()) {
@@ -65,6 +75,7 @@ public final class ReusedOffsets {
                         .filter(commit ->
                                 commit.committedOffset() > 0 && commit.partitionIndex() < topic.partitionCount())
                         .filter(commit -> !(asksItself && commit.committedLeaderEpoch() > 0))
+                        .filter(commit -> !hasLaterLoss() || StoredCommits.isMarked(commit))
                         .forEach(commit -> addIfInDoubt(topic, commit, doubts));
             }
         }

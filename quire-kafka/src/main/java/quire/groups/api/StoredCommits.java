@@ -3,6 +3,7 @@ package quire.groups.api;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -40,6 +41,10 @@ final class StoredCommits {
             }
         }
         return group;
+    }
+
+    static boolean isMarked(OffsetFetchResponsePartitions stored) {
+        return stored.committedLeaderEpoch() < NO_EPOCH;
     }
 
     /** In format 8, the number in a missing epoch's place gives the partition's epoch at the commit. 0 if it isn't known. */
