@@ -6,9 +6,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -19,6 +22,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.system.recorder.RawConnection;
 
 /** What a stock Java producer does after a failover: see journal/bugs/producers/retry-older-than-five-batches.md. */
@@ -71,6 +76,35 @@ class OldRetryTest {
                     .isEqualTo(2);
             assertThat(send(connection, stamped(gzip, 2, "owed", 1), 9).errorCode())
                     .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"compression.type=zstd", "message.timestamp.type=LogAppendTime"})
+    void anOldRetryIsConfirmedThoughASettingHasChangedSinceItsOriginal(String setting) {
+        cluster.createTopic(TOPIC, 1);
+        NodeProcess leader = cluster.leaderOf(TOPIC, 0);
+        Compression gzip = Compression.gzip().build();
+        IntFunction<MemoryRecords> batch = sequence -> stamped(gzip, sequence, "paid", 1);
+        try (var unknown = new RawConnection(leader.host(), leader.port());
+                var java = new RawConnection(leader.host(), leader.port())) {
+            var greeting = new ApiVersionsRequestData()
+                    .setClientSoftwareName("apache-kafka-java")
+                    .setClientSoftwareVersion("4.0.0");
+            assertThat(java.ask(greeting, 3, new ApiVersionsResponseData())).isPresent();
+            for (int sequence = 0; sequence < 20; sequence += 2) {
+                MemoryRecords original = sequence == 4 ? stamped(4, "paid", 1) : batch.apply(sequence);
+                assertThat(send(java, original, 9).baseOffset()).isEqualTo(sequence);
+            }
+            assertThat(send(unknown, stamped(4, "paid", 1), 9).baseOffset()).isEqualTo(4);
+
+            cluster.quire("topic", "alter", TOPIC, "--set", setting).checked();
+
+            assertThat(send(java, batch.apply(2), 9).baseOffset()).isEqualTo(2);
+            assertThat(send(java, batch.apply(2), 9).baseOffset()).isEqualTo(2);
+            assertThat(send(java, stamped(gzip, 2, "owed", 1), 9).errorCode())
+                    .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+            assertThat(send(unknown, stamped(4, "paid", 1), 9).baseOffset()).isEqualTo(4);
         }
     }
 

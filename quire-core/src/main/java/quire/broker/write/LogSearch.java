@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -31,8 +32,6 @@ final class LogSearch implements Search {
     private final Predicate<BatchBytes> isWanted;
     private final CleanerHost inflater;
     private final int recordCount;
-    private final boolean hasDigest;
-    private final boolean isCompressed;
 
     /** Latest first, though the log reads only forwards within each. */
     private final ArrayDeque<Range> unread = new ArrayDeque<>();
@@ -41,6 +40,10 @@ final class LogSearch implements Search {
     private @Nullable BatchBytes undigested;
     private OptionalInt foundMessages = OptionalInt.empty();
     private long foundFingerprint = RetryStyle.NO_FINGERPRINT;
+
+    /** Of a retry, as it was sent, that {@link #compareMessages} has shown to be a copy. */
+    private OptionalLong provenCopy = OptionalLong.empty();
+
     private long bytesRead;
     /** Let go of once it is done, since a search is kept for minutes. */
     private @Nullable CompletableFuture<List<CommittedBatch>> reading;
@@ -48,11 +51,8 @@ final class LogSearch implements Search {
     private long readingFrom;
 
     private LogSearch(ProducedBatch write, CleanerHost inflater) {
-        RetryStyle style = write.retry().style();
         this.inflater = inflater;
         this.recordCount = write.batch().recordCount();
-        this.hasDigest = style.restamps() && style.fingerprint() != RetryStyle.NO_FINGERPRINT;
-        this.isCompressed = RecordFingerprint.isCompressed(write.batch());
         this.topic = write.topic();
         this.route = write.route();
         this.isWanted = holdsSequenceOf(write.batch());
@@ -96,13 +96,40 @@ final class LogSearch implements Search {
     BatchBytes originalOf(ProducedBatch write) {
         BatchBytes batch = write.batch();
         boolean isCopy = found != null
-                && batch.baseSequence() == found.baseSequence()
-                && batch.recordCount() == found.recordCount()
+                && hasFoundSequencesOf(batch)
                 && (batch.isCopyOf(found.fingerprint())
+                        || provenCopy.equals(
+                                OptionalLong.of(write.retry().style().fingerprintOf(batch)))
                         || (foundFingerprint != RetryStyle.NO_FINGERPRINT
                                 && foundFingerprint == write.retry().style().fingerprint())
                         || (foundMessages.isPresent() && foundMessages.equals(RecordFingerprint.checksum(batch))));
         return isCopy ? found : null;
+    }
+
+    private boolean hasFoundSequencesOf(BatchBytes batch) {
+        return found != null
+                && batch.baseSequence() == found.baseSequence()
+                && batch.recordCount() == found.recordCount();
+    }
+
+    /**
+     * Prepares {@link #originalOf} for a retry that came without a digest, and that its topic's settings have rewritten otherwise than
+     * its original. For any other it is complete at once.
+     */
+    CompletableFuture<Void> compareMessages(ProducedBatch write, Executor engine) {
+        BatchBytes batch = write.batch();
+        if (foundFingerprint == RetryStyle.NO_FINGERPRINT || !hasFoundSequencesOf(batch) || originalOf(write) != null) {
+            return WatchedFuture.completedFuture(null);
+        }
+        return digest(batch)
+                .thenAcceptAsync(
+                        fingerprint -> {
+                            if (fingerprint == foundFingerprint) {
+                                provenCopy =
+                                        OptionalLong.of(write.retry().style().fingerprintOf(batch));
+                            }
+                        },
+                        engine);
     }
 
     @Override
@@ -114,17 +141,22 @@ final class LogSearch implements Search {
     public CompletableFuture<Void> runLeg(LedJournal led, Executor engine) {
         var leg = new WatchedFuture<Void>();
         readOn(led, engine, bytesRead + LEG_BYTES, leg);
-        return leg.thenCompose(_ -> digestIfCompressed(engine));
+        return leg.thenCompose(_ -> digestFound(engine));
     }
 
-    /** The engine has no time to inflate a batch. */
-    private CompletableFuture<Void> digestIfCompressed(Executor engine) {
+    /** Whatever this retry needs, since the search is kept for later ones, and a setting may change before them. */
+    private CompletableFuture<Void> digestFound(Executor engine) {
         if (!(undigested instanceof BatchBytes batch)) {
             return WatchedFuture.completedFuture(null);
         }
         undigested = null;
+        return digest(batch).thenAcceptAsync(fingerprint -> foundFingerprint = fingerprint, engine);
+    }
+
+    /** The engine has no time to inflate a batch. One that can't be read is left to its header. */
+    private CompletableFuture<Long> digest(BatchBytes batch) {
         return WatchedFuture.supplyAsync(() -> inflater.format().fingerprintOfMessages(batch), inflater.worker())
-                .thenAcceptAsync(fingerprint -> foundFingerprint = fingerprint, engine);
+                .exceptionally(_ -> RetryStyle.NO_FINGERPRINT);
     }
 
     private void readOn(LedJournal led, Executor engine, long byteLimit, CompletableFuture<Void> leg) {
@@ -196,11 +228,8 @@ final class LogSearch implements Search {
             found = new BatchBytes(Arrays.copyOf(batch.array(), BatchBytes.HEADER_BYTES));
             foundMessages = RecordFingerprint.checksum(batch);
             foundFingerprint = RetryStyle.NO_FINGERPRINT;
-            undigested = hasDigest
-                            && batch.recordCount() == recordCount
-                            && (isCompressed || RecordFingerprint.isCompressed(batch))
-                    ? batch
-                    : null;
+            provenCopy = OptionalLong.empty();
+            undigested = batch.recordCount() == recordCount ? batch : null;
         }
     }
 }

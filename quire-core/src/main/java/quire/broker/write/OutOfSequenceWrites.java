@@ -1,5 +1,6 @@
 package quire.broker.write;
 
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
@@ -18,10 +19,17 @@ final class OutOfSequenceWrites {
     private final BatchSource archives;
     private final LogSearches searches;
     private final CleanerHost inflater;
+    private final Executor engine;
     private final Telemetry telemetry;
 
     OutOfSequenceWrites(
-            LedJournal led, BatchSource archives, LogSearches searches, CleanerHost inflater, Telemetry telemetry) {
+            LedJournal led,
+            BatchSource archives,
+            LogSearches searches,
+            CleanerHost inflater,
+            Executor engine,
+            Telemetry telemetry) {
+        this.engine = engine;
         this.led = led;
         this.archives = archives;
         this.searches = searches;
@@ -66,7 +74,8 @@ final class OutOfSequenceWrites {
                     if (searched.retry().style().reusesSequences()) {
                         confirmOrJudgeAgain(searched, search, judgeAgain);
                     } else {
-                        answerAfterLeg(searched, search, repeat);
+                        search.compareMessages(searched, engine)
+                                .thenRun(() -> answerAfterLeg(searched, search, repeat));
                     }
                 });
     }

@@ -61,7 +61,7 @@ public final class WritePathFactory {
                 space,
                 new WaitForRoom(journal, log, space, host::elapsedNanos),
                 inFlightWrites(journal, view),
-                new OutOfSequenceWrites(view, archives, searches, host.cleanerHost(), telemetry),
+                new OutOfSequenceWrites(view, archives, searches, host.cleanerHost(), host.engine(), telemetry),
                 new TransactionalWrites(gate, sequencer, telemetry),
                 settleSoon,
                 telemetry,

@@ -18,7 +18,7 @@ public final class RecordFingerprint {
         return batch.recordCount() > 1 && !isCompressed(batch);
     }
 
-    public static boolean isCompressed(BatchBytes batch) {
+    private static boolean isCompressed(BatchBytes batch) {
         return (batch.array()[CODEC_AT] & CODEC_BITS) != 0;
     }
 
