@@ -139,7 +139,7 @@ final class EngineHost implements Host {
         this.links =
                 new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
-        links.hearOf(controllersFile.known());
+        links.greeter().hearOf(controllersFile.known());
         Settings settings = config.settings();
         var engineConfig = new EngineConfig(
                 self,
@@ -246,19 +246,19 @@ final class EngineHost implements Host {
     /** The same as {@link PeerReceiver#controllers}, but for an empty disk those that its cluster has named. */
     List<Controllers.Seat> presumedControllers() {
         List<Controllers.Seat> known = receiver.controllers();
-        return known.isEmpty() ? links.discoveredControllers() : known;
+        return known.isEmpty() ? links.greeter().discoveredControllers() : known;
     }
 
     Optional<Address> lastAdvertisedBy(int node) {
-        return links.lastAdvertisedBy(node);
+        return links.greeter().lastAdvertisedBy(node);
     }
 
     long expectedCluster() {
-        return links.expectedCluster();
+        return links.greeter().expectedCluster();
     }
 
     boolean answersFor(long clusterId, boolean hasController) {
-        return links.answersFor(clusterId, hasController);
+        return links.greeter().answersFor(clusterId, hasController);
     }
 
     Set<Integer> reachedNodes() {
@@ -349,7 +349,7 @@ final class EngineHost implements Host {
 
     @Override
     public Set<Integer> rumouredControllers() {
-        return links.rumouredControllers();
+        return links.greeter().rumouredControllers();
     }
 
     @Override

@@ -112,7 +112,7 @@ final class Link {
         dialling = true;
         Address address = links.addressOf(node);
         dialledAt = address;
-        links.dial(this, address).whenComplete((connected, failure) -> {
+        links.greeter().dial(this, address).whenComplete((connected, failure) -> {
             dialling = false;
             if (failure == null) {
                 if (channel == null) {

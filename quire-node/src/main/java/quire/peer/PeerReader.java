@@ -141,7 +141,9 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** A provisional connection stays, since closing it must take effect at once. */
     private void settle(Channel channel, Message.Lane lane) {
-        if (lane == Message.Lane.HOT && hearing == Hearing.EVERYTHING && !links.isProvisional(channel)) {
+        if (lane == Message.Lane.HOT
+                && hearing == Hearing.EVERYTHING
+                && !links.greeter().isProvisional(channel)) {
             links.hotLoop().takeOver(channel, opened -> relay = opened, () -> settled.complete(null));
         } else {
             settled.complete(null);

@@ -45,14 +45,14 @@ class BlankNodeTest {
         Peer blank = new Peer(3, 0, ours, 1, 2);
 
         staysTrue(() -> blank.heard.isEmpty() && stranger.heard.isEmpty());
-        assertThat(blank.links.answersFor(THEIRS, false)).isFalse();
+        assertThat(blank.links.greeter().answersFor(THEIRS, false)).isFalse();
 
         Peer one = new Peer(1, OURS, ours, 3);
         Peer two = new Peer(2, OURS, ours);
         await(() -> one.heard.contains(blank.self) && two.heard.contains(blank.self) && !blank.heard.isEmpty());
         staysTrue(() -> blank.heard.equals(Set.of(one.self)) && stranger.heard.isEmpty());
-        assertThat(blank.links.answersFor(THEIRS, false)).isFalse();
-        assertThat(blank.links.answersFor(OURS, true)).isTrue();
+        assertThat(blank.links.greeter().answersFor(THEIRS, false)).isFalse();
+        assertThat(blank.links.greeter().answersFor(OURS, true)).isTrue();
     }
 
     @Test
@@ -90,16 +90,16 @@ class BlankNodeTest {
         Peer one = new Peer(1, 0, ours, 2, 3);
         new Peer(2, 0, ours);
         new Peer(4, THEIRS, ours, 1);
-        await(() -> one.links.answersFor(THEIRS, false));
+        await(() -> one.links.greeter().answersFor(THEIRS, false));
         assertThat(one.calledBy).containsExactly(THEIRS);
-        assertThat(one.links.answersFor(THEIRS, true))
+        assertThat(one.links.greeter().answersFor(THEIRS, true))
                 .as("for a cluster that has a controller")
                 .isFalse();
 
         new Peer(3, OURS, ours);
 
-        await(() -> one.links.answersFor(OURS, true));
-        assertThat(one.links.answersFor(THEIRS, false)).isFalse();
+        await(() -> one.links.greeter().answersFor(OURS, true));
+        assertThat(one.links.greeter().answersFor(THEIRS, false)).isFalse();
     }
 
     private static void await(BooleanSupplier condition) throws InterruptedException {
