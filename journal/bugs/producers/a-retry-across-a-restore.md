@@ -17,13 +17,19 @@ has an answer, so an unanswered one is among the five that its row remembers. A 
 
 The first version didn't tell a backup under way of rows that expired or were recalled. Six of 300 random schedules showed that.
 
-**A second pass.** At first a backup left out batches that were over an hour old, and those in earlier pieces, which another journal's backup may lack. Both are now saved.
-What a restore lacks of an earlier piece becomes a gap, so `Sequencer` overlooks a remembered batch that lies in one. Its retry is then stored, after an accepted loss too, where it used to be confirmed.
-Cutting the rows during the restore was the other way, but each journal loads its backup without seeing the others'. Earlier pieces' batches wait for cluster version 2, since 0.2.0 would confirm the lost ones.
+**A second pass.** At first a backup also left out batches that were over an hour old. They are now saved.
+
+**An attempt that was undone** saved batches in earlier pieces too, which another journal's backup may lack ([the patch](a-retry-across-a-restore.patch)). What a restore lacks becomes a gap, so `Sequencer` overlooked a remembered batch that lay in one.
+It passed 750 random schedules, and an independent test then broke it twice. Both bugs were worse than the duplicate, and neither was in a release.
+
+- A cleaning makes gaps too, where it leaps over a jump. A superseded batch then passed for a lost one: its retry overwrote a newer value, and a transactional producer's next batch was fatal.
+- A trim drops gaps. The retry of a lost batch was then confirmed, and never stored.
+
+So gaps don't say what was lost. The rows would have to be cut once, by a new kind of entry beside each hole, and in every piece that has been handed them.
 
 **Cost.** Up to 160 bytes in a manifest for each row of the journal's table, which keeps a producer for a day. That is at most 2 MB for each GiB of heap. An hour could fill the table too, but rarely did.
 
-**What remains.** A retry is stored twice if its producer had been archived, after a day's silence or for lack of room, or if over 8,192 remembered producers wrote to its partition. Giving up a damaged archive has the same effect.
-A fix was not tried. A row names its archives by their journals' positions, which a restore doesn't keep, and a superseding row may lie in a journal whose backup is older.
+**What remains.** A retry is stored twice if its partition has moved since its batch, if its producer had been archived, after a day's silence or for lack of room, or if over 8,192 remembered producers wrote to its partition. Giving up a damaged archive has the same effect.
+Saving the archives was not tried. A row names its archives by their journals' positions, which a restore doesn't keep, and a superseding row may lie in a journal whose backup is older.
 
-**Tests.** `RetryAfterARestoreTest`. Its `aForgottenProducersRetry…` is expected to fail.
+**Tests.** `RetryAfterARestoreTest`. Its `aRetryOfABatchFromBeforeAMove…` and `aForgottenProducersRetry…` are expected to fail. `aProducerIsStillKnown…` and `aRetryOfABatchThatTheEarlier…` fail with the patch.

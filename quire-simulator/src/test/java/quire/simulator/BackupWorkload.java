@@ -78,7 +78,7 @@ final class BackupWorkload implements Workload {
                     && cluster.node(row.leader()).process() instanceof NodeProcess process
                     && process.store.journals().contains(row.id())) {
                 JournalState state = process.store.replica(row.id()).state();
-                listOn(state, new PieceListing(state, new Catalog(), _ -> 0, true), STEPS_OF_A_LISTING);
+                listOn(state, new PieceListing(state, new Catalog(), _ -> 0), STEPS_OF_A_LISTING);
             }
         }
     }
@@ -87,7 +87,7 @@ final class BackupWorkload implements Workload {
         if (stepsLeft > 0) {
             gradual.step(1, 0);
             world.after(100 * World.MILLI, () -> listOn(state, gradual, stepsLeft - 1));
-        } else if (!finish(gradual).equals(finish(new PieceListing(state, new Catalog(), _ -> 0, true)))) {
+        } else if (!finish(gradual).equals(finish(new PieceListing(state, new Catalog(), _ -> 0)))) {
             throw world.violation("a gradual listing has missed a change before position %d", state.position());
         }
     }

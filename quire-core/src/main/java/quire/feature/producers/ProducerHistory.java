@@ -1,10 +1,8 @@
 package quire.feature.producers;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import quire.model.OffsetGaps;
 import quire.model.RetryStyle;
 import quire.model.entry.BatchBytes;
 
@@ -76,26 +74,8 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
 
     /** Only the batches that lie in a range of offsets. It then vouches for no others. */
     ProducerHistory within(long from, long to) {
-        return keeping(i -> batches[i + 1] >= from && batches[i + 1] + (int) batches[i] <= to);
-    }
-
-    /** Without the batches that a restore or an accepted loss has given up, whose retries are new. Null if that leaves none. */
-    @Nullable
-    ProducerHistory outside(OffsetGaps gaps) {
-        if (gaps.isEmpty()) {
-            return this;
-        }
-        ProducerHistory left = keeping(i -> gaps.skip(batches[i + 1]) == batches[i + 1]);
-        if (left.batches.length == batches.length) {
-            return this;
-        }
-        return left.batches.length == 0 ? null : left;
-    }
-
-    /** @param isKept is given the index of each batch's first word */
-    private ProducerHistory keeping(IntPredicate isKept) {
         long[] kept = IntStream.iterate(0, i -> i < batches.length, i -> i + BATCH_WORDS)
-                .filter(isKept)
+                .filter(i -> batches[i + 1] >= from && batches[i + 1] + (int) batches[i] <= to)
                 .flatMap(i -> IntStream.range(i, i + BATCH_WORDS))
                 .mapToLong(i -> batches[i])
                 .toArray();

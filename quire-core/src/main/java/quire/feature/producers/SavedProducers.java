@@ -16,7 +16,7 @@ public final class SavedProducers {
         return out;
     }
 
-    /** A piece's sections, with only the batches at these offsets. A row that named a later one would confirm a lost batch. */
+    /** A piece's sections, for a backup that has only these of its offsets. A row that named another batch would confirm a lost one. */
     public static List<Section> cutTo(long from, long to, List<Section> sections) {
         return sections.stream()
                 .flatMap(section ->

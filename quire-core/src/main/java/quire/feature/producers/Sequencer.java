@@ -98,7 +98,10 @@ public final class Sequencer {
             return judgeIfNotNext(partitionId, batch, history, sender) instanceof Verdict verdict ? verdict : fresh;
         }
         PieceView partition = committed.partition(partitionId);
-        if (partition != null && archivedHistoryOf(partitionId, sender) instanceof ProducerHistory archived) {
+        if (partition != null
+                && sender.recalled() instanceof Recalled recalled
+                && recalled.row() instanceof ProducerRow row) {
+            ProducerHistory archived = ProducerHistory.handedOff(row, 0, 0);
             return judgeIfNotNext(partitionId, batch, archived, sender) instanceof Verdict verdict ? verdict : fresh;
         }
         if (partition != null && searchCalledFor(batch, partition, sender) instanceof Verdict search) {
@@ -118,8 +121,10 @@ public final class Sequencer {
      */
     public Verdict judgeGap(long partitionId, BatchBytes batch, Sender sender, Losses losses) {
         ProducerHistory history = historyOf(new ProducerKey(partitionId, batch.producerId()));
-        if (history == null) {
-            history = archivedHistoryOf(partitionId, sender);
+        if (history == null
+                && sender.recalled() instanceof Recalled recalled
+                && recalled.row() instanceof ProducerRow row) {
+            history = ProducerHistory.handedOff(row, 0, 0);
         }
         boolean mayBeLost = history == null
                 ? losses.epoch() > 0 || losses.mayPrecedePiece()
@@ -298,20 +303,6 @@ public final class Sequencer {
 
     private @Nullable ProducerHistory historyOf(ProducerKey key) {
         ProducerHistory uncommitted = producers.get(key);
-        return withoutLost(
-                key.partitionId(),
-                uncommitted != null ? uncommitted : committedProducers.table().get(key));
-    }
-
-    private @Nullable ProducerHistory archivedHistoryOf(long partitionId, Sender sender) {
-        return sender.recalled() instanceof Recalled recalled && recalled.row() instanceof ProducerRow row
-                ? withoutLost(partitionId, ProducerHistory.handedOff(row, 0, 0))
-                : null;
-    }
-
-    private @Nullable ProducerHistory withoutLost(long partitionId, @Nullable ProducerHistory history) {
-        return history != null && committed.partition(partitionId) instanceof PieceView open
-                ? history.outside(open.piece().gaps())
-                : history;
+        return uncommitted != null ? uncommitted : committedProducers.table().get(key);
     }
 }

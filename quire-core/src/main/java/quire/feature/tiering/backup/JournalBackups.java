@@ -267,8 +267,7 @@ final class JournalBackups {
         var listing = new PieceListing(
                 journal.replica().state(),
                 node.cluster().catalog(),
-                id -> uploads.untieredSinceMillis(journal.id(), id),
-                node.cluster().versions().allows(2));
+                id -> uploads.untieredSinceMillis(journal.id(), id));
         return listOn(listing, log, () -> save(listing, version, ledAtMillis));
     }
 

@@ -32,14 +32,8 @@ public final class PieceListing {
     /**
      * @param whole the piece up to its end, whether or not that is in the bucket
      * @param untieredSinceMillis no batch that waits for its upload is older, by those settings of the topic
-     * @param firstNamedOffset producers' rows name no batch before it
      */
-    public record Listed(
-            SavedPiece whole,
-            @Nullable Topic topic,
-            Tiers.TieredEnd tiered,
-            long untieredSinceMillis,
-            long firstNamedOffset) {
+    public record Listed(SavedPiece whole, @Nullable Topic topic, Tiers.TieredEnd tiered, long untieredSinceMillis) {
         PieceKey key() {
             return new PieceKey(whole.id(), whole.bornMillis());
         }
@@ -72,7 +66,7 @@ public final class PieceListing {
                     whole.piece(),
                     extent,
                     bytesEver,
-                    SavedProducers.cutTo(firstNamedOffset, end, whole.sections()));
+                    SavedProducers.cutTo(all.startOffset(), end, whole.sections()));
         }
 
         long bytesBeforeStart() {
@@ -83,20 +77,13 @@ public final class PieceListing {
     private final JournalState state;
     private final Catalog catalog;
     private final LongUnaryOperator untieredSinceMillis;
-    private final boolean namesEarlierPieces;
     private final Iterator<Partition> unvisited;
     private final Long2ObjectMap<Listed> listed;
     private final Long2ObjectMap<Partition> cleaned = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet due = new LongLinkedOpenHashSet();
     private final LongConsumer watcher = due::add;
 
-    /**
-     * @param namesEarlierPieces whether producers' rows may name batches that another journal's backup may lack. Those then lie in gaps,
-     *     which release 0.2.0 would overlook.
-     */
-    public PieceListing(
-            JournalState state, Catalog catalog, LongUnaryOperator untieredSinceMillis, boolean namesEarlierPieces) {
-        this.namesEarlierPieces = namesEarlierPieces;
+    public PieceListing(JournalState state, Catalog catalog, LongUnaryOperator untieredSinceMillis) {
         this.state = state;
         this.catalog = catalog;
         this.untieredSinceMillis = untieredSinceMillis;
@@ -142,8 +129,7 @@ public final class PieceListing {
                         whole,
                         catalog.topicOfPartition(PieceIds.partitionOf(id)),
                         state.machine(Tiers.TYPE).endOf(id),
-                        untieredSinceMillis.applyAsLong(id),
-                        namesEarlierPieces ? 0 : piece.startOffset()));
+                        untieredSinceMillis.applyAsLong(id)));
     }
 
     public Collection<Listed> pieces() {

@@ -18,7 +18,7 @@ class PieceListingTest {
     void eachStepTakesOnlyItsShareAndThePiecesThatHaveChanged() {
         LongStream.range(0, 100).forEach(this::write);
         int[] visits = {0};
-        var listing = new PieceListing(state, new Catalog(), _ -> visits[0]++, true);
+        var listing = new PieceListing(state, new Catalog(), _ -> visits[0]++);
 
         assertThat(listing.step(10, 0)).isFalse();
         assertThat(visits[0]).isEqualTo(10);
