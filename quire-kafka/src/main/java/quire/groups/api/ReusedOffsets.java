@@ -150,7 +150,8 @@ public final class ReusedOffsets {
     }
 
     private CompletableFuture<EpochEnd> search(long topicNumber, PartitionRef partition, int epoch, Executor executor) {
-        return locator.locateForCertain(
+        return locator.confirming()
+                .locateForCertain(
                         List.of(new PartitionLocator.Question(partition, PartitionLocator.NO_EPOCH)), executor)
                 .thenCompose(found -> found.getFirst() instanceof Location.Here here
                                 && here.topic().number() == topicNumber

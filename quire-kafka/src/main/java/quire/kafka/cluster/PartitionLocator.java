@@ -1,11 +1,7 @@
 package quire.kafka.cluster;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -15,7 +11,6 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
-import quire.broker.LedJournal;
 import quire.broker.ReadableJournal;
 import quire.broker.ServingState;
 import quire.kafka.Caller;
@@ -37,10 +32,10 @@ public final class PartitionLocator {
 
     /** How long a fetch or a look-up waits for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
     public static final int EARLY_MILLIS = 300;
-    /** For how long after a move a partition {@linkplain #hasJustArrived has just arrived}. */
+    /** For how long after a move a partition {@linkplain RecentArrivals#hasJustArrived has just arrived}. */
     public static final int RECENT_MILLIS = 10_000;
 
-    private static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
+    static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
     private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
     private static final Location CLIENT_IS_AHEAD = new Location.Elsewhere(Errors.UNKNOWN_LEADER_EPOCH);
     private static final Location FORBIDDEN = new Location.Elsewhere(Errors.TOPIC_AUTHORIZATION_FAILED);
@@ -54,9 +49,7 @@ public final class PartitionLocator {
     private final FrontDoor frontDoor;
     private final UnadvertisedBrokers omissions;
     private final MetadataWaits sync;
-    private final PendingLeaderships arrivals;
-    private final RecentTakeovers takeovers;
-    private final OldLeaders oldLeaders;
+    private final RecentArrivals arrivals;
     private final Caller caller;
     /** Of the names that it is asked about. */
     private final Namespace namespace;
@@ -79,28 +72,15 @@ public final class PartitionLocator {
     }
 
     public PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers omissions) {
-        this(broker, frontDoor, omissions, new OldLeaders(broker));
-    }
-
-    private PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers omissions, OldLeaders oldLeaders) {
         this(
                 broker,
                 frontDoor,
                 omissions,
                 new MetadataWaits(broker),
-                new PendingLeaderships(),
-                new RecentTakeovers(
-                        broker.nodeId(),
-                        () -> broker.cluster().topology(),
-                        node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC),
-                        System::nanoTime),
-                oldLeaders,
+                new RecentArrivals(broker),
                 Caller.ANYONE,
                 Namespace.FULL,
                 null);
-        broker.listen(arrivals);
-        broker.listen(takeovers);
-        broker.listen(oldLeaders);
     }
 
     private PartitionLocator(
@@ -108,9 +88,7 @@ public final class PartitionLocator {
             FrontDoor frontDoor,
             UnadvertisedBrokers omissions,
             MetadataWaits sync,
-            PendingLeaderships arrivals,
-            RecentTakeovers takeovers,
-            OldLeaders oldLeaders,
+            RecentArrivals arrivals,
             Caller caller,
             Namespace namespace,
             @Nullable AclOperation operation) {
@@ -120,8 +98,6 @@ public final class PartitionLocator {
         this.omissions = omissions;
         this.sync = sync;
         this.arrivals = arrivals;
-        this.takeovers = takeovers;
-        this.oldLeaders = oldLeaders;
         this.caller = caller;
         this.namespace = namespace;
     }
@@ -145,8 +121,7 @@ public final class PartitionLocator {
         AclOperation checked = viewer.mayDoAnything() ? null : doing;
         return viewer == caller && names.equals(namespace) && checked == operation
                 ? this
-                : new PartitionLocator(
-                        broker, frontDoor, omissions, sync, arrivals, takeovers, oldLeaders, viewer, names, checked);
+                : new PartitionLocator(broker, frontDoor, omissions, sync, arrivals, viewer, names, checked);
     }
 
     public Caller caller() {
@@ -170,6 +145,15 @@ public final class PartitionLocator {
 
     public UnadvertisedBrokers omissions() {
         return omissions;
+    }
+
+    public RecentArrivals arrivals() {
+        return arrivals;
+    }
+
+    /** With the same view. */
+    public ConfirmingLocator confirming() {
+        return new ConfirmingLocator(this, arrivals.pending());
     }
 
     public Catalog catalog() {
@@ -270,36 +254,6 @@ public final class PartitionLocator {
         return isElectedTo(row.id()) || clientEpoch > route.clientEpoch(row.epoch()) ? route : null;
     }
 
-    /** Whether the partition is coming here from another node, or came so lately that its producers may still be following it. */
-    public boolean hasJustArrived(Route route) {
-        return takeovers.isRecent(route.journal()) || hasJustMovedHere(route);
-    }
-
-    private boolean hasJustMovedHere(Route route) {
-        return route.hasMoved()
-                && topology().journal(route.from()).leader() != broker.nodeId()
-                && broker.led(route.journal()) instanceof LedJournal journal
-                && (!journal.serves(route) || arrivals.hasJustMoved(route.partitionId()));
-    }
-
-    /** For a partition that {@link #hasJustArrived}: whether its last leader may not even have refused its batches yet. */
-    public boolean isStillArriving(Route route) {
-        return takeovers.isUnfinished(route.journal())
-                || !(broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route));
-    }
-
-    /** For a partition that {@link #hasJustArrived}. Some may be nobody. */
-    public List<Integer> oldLeadersOf(Route route) {
-        int source = hasJustMovedHere(route) ? topology().journal(route.from()).leader() : JournalRow.NOBODY;
-        return List.of(takeovers.oldLeaderOf(route.journal()), source);
-    }
-
-    /** See {@link OldLeaders#whenAnswered}. */
-    public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, long topic) {
-        return WatchedFuture.allOf(
-                nodes.stream().map(node -> oldLeaders.whenAnswered(node, topic)).toArray(CompletableFuture<?>[]::new));
-    }
-
     private boolean isElectedTo(int journal) {
         return topology().journal(journal).leader() == broker.nodeId() && !broker.hasStoodDown(journal);
     }
@@ -386,94 +340,6 @@ public final class PartitionLocator {
                             return answer.get();
                         },
                         executor);
-    }
-
-    /**
-     * Locates partitions for an answer that says where they start or end. Those that are {@link Location.Here} were led
-     * here at some time after the call, and those that are {@link Location.Unknown} truly are.
-     */
-    public CompletableFuture<List<Location>> locateForCertain(List<Question> questions, Executor executor) {
-        List<Location> found = locateAll(questions, false);
-        if (!found.contains(NOT_LEADER)) {
-            return makeCertain(questions, found, executor);
-        }
-        return arrivals.await(questions, this::isEarly, executor)
-                .thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
-    }
-
-    /** The same, but an in-sync follower will do, once it has all that its leader had committed at the call. */
-    public CompletableFuture<List<Location>> locateReplicasForCertain(List<Question> questions, Executor executor) {
-        return locateForCertain(questions, executor).thenCompose(found -> {
-            if (!found.contains(NOT_LEADER)) {
-                return WatchedFuture.completedFuture(found);
-            }
-            for (int i = 0; i < found.size(); i++) {
-                PartitionRef partition = questions.get(i).partition();
-                if (found.get(i).equals(NOT_LEADER) && topicWith(partition) instanceof Topic topic) {
-                    Route route = catalog().routeOf(topic, partition.index());
-                    if (broker.followedInSync(route.journal()) instanceof ReadableJournal followed) {
-                        found.set(i, new Location.Here(topic, partition.index(), route, followed));
-                    }
-                }
-            }
-            return confirm(found, executor);
-        });
-    }
-
-    /** Completes once those that are about to be served here are, or after {@link #EARLY_MILLIS}. */
-    public CompletableFuture<Void> awaitArrivals(List<Question> questions, Executor executor) {
-        return questions.isEmpty()
-                ? WatchedFuture.completedFuture(null)
-                : arrivals.await(questions, this::isEarly, executor);
-    }
-
-    private boolean isEarly(Question question) {
-        return locate(question.partition(), question.leaderEpoch()).equals(NOT_LEADER)
-                && routeIfExpectedHere(question.partition(), question.leaderEpoch()) != null;
-    }
-
-    private CompletableFuture<List<Location>> makeCertain(
-            List<Question> questions, List<Location> found, Executor executor) {
-        if (found.stream().noneMatch(Location.Unknown.class::isInstance)) {
-            return confirm(found, executor);
-        }
-        return sync().thenComposeAsync(synced -> confirm(locateAll(questions, !synced), executor), executor);
-    }
-
-    private List<Location> locateAll(Collection<Question> questions, boolean syncFailed) {
-        List<Location> found = new ArrayList<>(questions.size());
-        for (Question question : questions) {
-            Location location = locate(question.partition(), question.leaderEpoch());
-            found.add(syncFailed && location instanceof Location.Unknown ? NOT_LEADER : location);
-        }
-        return found;
-    }
-
-    private CompletableFuture<List<Location>> confirm(List<Location> found, Executor executor) {
-        Map<ReadableJournal, CompletableFuture<Boolean>> confirmations = new HashMap<>();
-        for (Location location : found) {
-            if (location instanceof Location.Here here) {
-                confirmations.computeIfAbsent(
-                        here.journal(),
-                        journal -> here.isLed()
-                                ? broker.barrier().confirm(here.route().journal(), journal)
-                                : journal.confirm());
-            }
-        }
-        return WatchedFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))
-                .thenApplyAsync(
-                        _ -> {
-                            found.replaceAll(location ->
-                                    location instanceof Location.Here here && !isConfirmed(here, confirmations)
-                                            ? NOT_LEADER
-                                            : location);
-                            return found;
-                        },
-                        executor);
-    }
-
-    private boolean isConfirmed(Location.Here here, Map<ReadableJournal, CompletableFuture<Boolean>> confirmations) {
-        return Objects.requireNonNull(confirmations.get(here.journal())).join() && isStillHere(here);
     }
 
     /**

@@ -86,6 +86,7 @@ public record LogAdmin(PartitionLocator directory) {
                 .toList();
         return directory
                 .seenBy(context.caller(), AclOperation.DELETE)
+                .confirming()
                 .locateForCertain(questions, context.executor())
                 .thenComposeAsync(found -> trim(context, request, found.iterator()), context.executor());
     }
@@ -177,6 +178,7 @@ public record LogAdmin(PartitionLocator directory) {
             throw new StaleMetadataException("a partition that this node is to lead has no size yet");
         }
         return directory
+                .confirming()
                 .awaitArrivals(arriving, executor)
                 .thenComposeAsync(
                         _ -> addOnArrival(addSizes(arriving.stream(), sizes), sizes, executor, waitsLeft - 1),

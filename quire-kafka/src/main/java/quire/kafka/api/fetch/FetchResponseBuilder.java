@@ -256,7 +256,7 @@ final class FetchResponseBuilder {
         var questions = doubtful.stream()
                 .map(portion -> new PartitionLocator.Question(portion.cursor.partition, portion.cursor.leaderEpoch))
                 .toList();
-        return session.directory.locateForCertain(questions, loop);
+        return session.directory.confirming().locateForCertain(questions, loop);
     }
 
     void settleDoubts(List<Location> locations) {

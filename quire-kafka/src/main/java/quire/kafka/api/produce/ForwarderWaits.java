@@ -73,7 +73,7 @@ final class ForwarderWaits {
     private List<Integer> takeNodesToAwait(Topic topic, int partition) {
         Route route = directory.catalog().routeOf(topic, partition);
         List<Integer> forwarders = forwarded.forwardersOf(topic.number());
-        if (forwarders.isEmpty() && !directory.hasJustArrived(route)) {
+        if (forwarders.isEmpty() && !directory.arrivals().hasJustArrived(route)) {
             return List.of();
         }
         var now = new LastWrite(
@@ -84,7 +84,7 @@ final class ForwarderWaits {
         }
         return last != null && (last.leaderEpoch() == now.leaderEpoch() || now.nanos() - last.nanos() < STAYED_NANOS)
                 ? List.of()
-                : Stream.concat(forwarders.stream(), directory.oldLeadersOf(route).stream())
+                : Stream.concat(forwarders.stream(), directory.arrivals().oldLeadersOf(route).stream())
                         .toList();
     }
 
@@ -115,7 +115,7 @@ final class ForwarderWaits {
 
     private CompletableFuture<Void> whenAnswered(Set<Source> sources) {
         return WatchedFuture.allOf(sources.stream()
-                .map(source -> directory.whenNodesHaveAnswered(List.of(source.node()), source.topic()))
+                .map(source -> directory.arrivals().whenNodesHaveAnswered(List.of(source.node()), source.topic()))
                 .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -51,10 +51,10 @@ final class ProducerSession {
         Route route = directory.catalog().routeOf(topic, partition);
         int epoch =
                 route.clientEpoch(directory.topology().journal(route.journal()).epoch());
-        boolean hasJustArrived = directory.hasJustArrived(route);
-        Supplier<CompletableFuture<Void>> oldLeader =
-                () -> directory.whenNodesHaveAnswered(directory.oldLeadersOf(route), topic.number());
-        return hasJustArrived && directory.isStillArriving(route)
+        boolean hasJustArrived = directory.arrivals().hasJustArrived(route);
+        Supplier<CompletableFuture<Void>> oldLeader = () ->
+                directory.arrivals().whenNodesHaveAnswered(directory.arrivals().oldLeadersOf(route), topic.number());
+        return hasJustArrived && directory.arrivals().isStillArriving(route)
                 ? gate.admitsEarly(route.partitionId(), epoch, oldLeader)
                 : gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);
     }

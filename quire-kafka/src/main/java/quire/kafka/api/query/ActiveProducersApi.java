@@ -67,6 +67,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
                 .toList();
         return directory
                 .seenBy(context.caller(), AclOperation.READ)
+                .confirming()
                 .locateReplicasForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
     }

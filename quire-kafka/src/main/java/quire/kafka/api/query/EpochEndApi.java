@@ -55,6 +55,7 @@ public record EpochEndApi(PartitionLocator directory) {
         }
         return directory
                 .seenBy(context.caller())
+                .confirming()
                 .locateForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
     }

@@ -82,6 +82,7 @@ public record ListOffsetsApi(PartitionLocator directory) {
         }
         return directory
                 .seenBy(context.caller())
+                .confirming()
                 .locateForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator(), repeated), context.executor());
     }

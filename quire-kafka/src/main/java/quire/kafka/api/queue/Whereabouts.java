@@ -28,11 +28,14 @@ record Whereabouts(PartitionLocator view, boolean isSynced) {
             }
         }
         if (!needsSync) {
-            return view.awaitArrivals(absent, loop).thenApply(_ -> new Whereabouts(view, false));
+            return view.confirming().awaitArrivals(absent, loop).thenApply(_ -> new Whereabouts(view, false));
         }
         return view.syncBriefly()
                 .thenComposeAsync(
-                        synced -> view.awaitArrivals(absent, loop).thenApply(_ -> new Whereabouts(view, synced)), loop);
+                        synced -> view.confirming()
+                                .awaitArrivals(absent, loop)
+                                .thenApply(_ -> new Whereabouts(view, synced)),
+                        loop);
     }
 
     /** Never {@link Location.Unknown}. */
