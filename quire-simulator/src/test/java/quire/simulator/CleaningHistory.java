@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import quire.model.PieceIds;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
@@ -130,16 +131,33 @@ final class CleaningHistory {
         }
         List<KeyedRecord> written = withoutAborted(history.records(history.startOffset(), end));
         world.reachIf(written.size() < end - history.startOffset(), Situation.ABORTED_MESSAGE_CLEANED_AWAY);
-        Map<String, KeyedRecord> last = lastOfEachKey(written);
+        List<KeyedRecord> later = laterKeysKnownToAPassEndingAt(end);
+        Map<String, KeyedRecord> last =
+                lastOfEachKey(Stream.concat(written.stream(), later.stream()).toList());
         written.stream()
                 .filter(record -> survives(record.offset()) && !kept.containsKey(record.offset()))
                 .forEach(record -> checkRemoval(record, last));
-        checkTable(last, kept.tailMap(history.startOffset()).values());
+        checkTable(
+                last,
+                Stream.concat(kept.tailMap(history.startOffset()).values().stream(), later.stream())
+                        .toList());
         survivors = kept;
         firstCleanedAt.putIfAbsent(end, lastBatchAt);
         world.reach(Situation.PARTITION_CLEANED);
         world.reachIf(!swap.remainders().isEmpty(), Situation.CLEANING_ENDS_IN_AN_EARLIER_PIECE);
         world.reachIf(swap.copies().getFirst().startOffset() < history.startOffset(), Situation.TRIM_DURING_A_CLEANING);
+    }
+
+    /** None, unless it may have ended early for want of space. That takes a copy of nearly a mebibyte. */
+    private List<KeyedRecord> laterKeysKnownToAPassEndingAt(long end) {
+        if (partition.cluster.nodes().stream().noneMatch(node -> node.hasBeenShortOfSpace)) {
+            return List.of();
+        }
+        List<KeyedRecord> stable =
+                withoutAborted(history.records(history.startOffset(), history.transactions.stableOffset()));
+        return stable.stream().mapToLong(record -> record.text().length()).sum() < 1 << 19
+                ? List.of()
+                : stable.stream().filter(record -> record.offset() >= end).toList();
     }
 
     private void keep(KeyedRecord record, BatchBytes batch, NavigableMap<Long, KeyedRecord> kept) {

@@ -11,10 +11,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.feature.queues.QueueAttendance;
+import quire.model.Headroom;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.WatchedFuture;
-import quire.model.entry.Aborts;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.metadata.Route;
@@ -54,10 +54,6 @@ final class CleaningPass {
         }
     }
 
-    private interface Step {
-        CompletableFuture<?> take(List<CommittedBatch> batches, long from, Aborts aborts);
-    }
-
     private final NodeContext node;
     private final CleanerHost host;
     private final JournalContext journal;
@@ -68,6 +64,7 @@ final class CleaningPass {
     private final CleaningRules rules;
     private final PieceSnapshot before;
     private final long stableOffset;
+    private final PartitionWalker walker;
     private final LatestOffsets latest;
     private final QueuedJobs jobs;
     private boolean lacksAQueue;
@@ -81,6 +78,9 @@ final class CleaningPass {
     private long scannedBytes;
     private long rereadBytes;
     private long writtenBytes;
+
+    /** The room that a {@link CopyPlan} has found to be enough. Without one, a copy takes no more than it leaves. */
+    private long plannedBytes;
 
     CleaningPass(
             NodeContext node,
@@ -101,6 +101,8 @@ final class CleaningPass {
         this.rules = new CleaningRules(topic.cleanup());
         this.before = PieceSnapshot.of(open, journal);
         this.stableOffset = node.partitions().stableOffset(route);
+        this.walker =
+                new PartitionWalker(node, topic, route, open, stableOffset, () -> log.isOpen() && isStillAllowed());
         this.latest = new LatestOffsets(host.keyMapBytes());
         this.jobs = new QueuedJobs(journal, node.cluster().catalog(), open.id());
         this.cleansAroundJobs = node.cluster().versions().allows(2);
@@ -167,8 +169,7 @@ final class CleaningPass {
     }
 
     private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {
-        var scan = new KeyScan(
-                before, cleanable.endOffset(), topic.cleanup().minLagMillis(), host.format(), latest, cleansAroundJobs);
+        KeyScan scan = scanUpTo(cleanable.endOffset());
         long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
         var survivors =
                 new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo(), cleansAroundJobs);
@@ -178,24 +179,60 @@ final class CleaningPass {
                     || rules.callsForPass(before, 0, jobs, queuesLimit());
             deadEnds.compute(
                     open.id(), (_, _) -> gainsAnything || scan.hasMetYoungBatch() ? null : cleanable.endOffset());
-            return gainsAnything ? copy(scan, survivors).thenApply(_ -> true) : WatchedFuture.completedFuture(false);
+            return gainsAnything
+                    ? fitToDisks(scan, survivors)
+                            .thenCompose(fitting -> copy(fitting, survivors))
+                            .thenApply(_ -> true)
+                    : WatchedFuture.completedFuture(false);
         });
     }
 
-    private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
-        return walk(
-                before.firstLeftover(),
-                offset -> offset < before.piece().cleanedEnd(),
-                SCANNED_STEPS_PER_READ * host.stepBytes(),
-                (batches, from, _) -> {
-                    rereadBytes += sizeOf(batches);
-                    return WatchedFuture.runAsync(
-                            () -> survivors.recallKeys(batches, from, host.format()), host.worker());
+    private KeyScan scanUpTo(long limit) {
+        return new KeyScan(before, limit, topic.cleanup().minLagMillis(), host.format(), latest, cleansAroundJobs);
+    }
+
+    /** Gives a shorter scan if only that one's copy has room. If none has, the whole is tried, since the plan may be wrong. */
+    private CompletableFuture<KeyScan> fitToDisks(KeyScan whole, Survivors survivors) {
+        long allowed = Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom() - log.headroom() / 4);
+        if (before.cleanBytes() + before.dirtyBytes() <= allowed / 2) {
+            return WatchedFuture.completedFuture(whole);
+        }
+        var plan = new CopyPlan(survivors, host.format(), allowed);
+        return reread(
+                        open.firstMessageOffset(),
+                        offset -> offset < whole.endOffset() && !plan.isFull(),
+                        (batches, from, aborts) ->
+                                WatchedFuture.runAsync(() -> plan.add(batches, from, aborts), host.worker()))
+                .thenCompose(_ -> {
+                    if (!plan.isFull() || plan.endOffset() >= whole.endOffset()) {
+                        plannedBytes = allowed;
+                        return WatchedFuture.completedFuture(whole);
+                    }
+                    KeyScan part = scanUpTo(plan.endOffset());
+                    return scanKeys(part).thenApply(_ -> {
+                        plannedBytes = part.endOffset() > before.dirtyOffset() ? allowed : 0;
+                        return plannedBytes > 0 ? part : whole;
+                    });
                 });
     }
 
+    private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
+        return reread(
+                before.firstLeftover(),
+                offset -> offset < before.piece().cleanedEnd(),
+                (batches, from, _) -> WatchedFuture.runAsync(
+                        () -> survivors.recallKeys(batches, from, host.format()), host.worker()));
+    }
+
+    private CompletableFuture<Void> reread(long start, LongPredicate goesOnAt, PartitionWalker.Step step) {
+        return walker.walk(start, goesOnAt, SCANNED_STEPS_PER_READ * host.stepBytes(), (batches, from, aborts) -> {
+            rereadBytes += sizeOf(batches);
+            return step.take(batches, from, aborts);
+        });
+    }
+
     private CompletableFuture<Void> scanKeys(KeyScan scan) {
-        return walk(
+        return walker.walk(
                 before.dirtyOffset(),
                 offset -> offset < before.own().endOffset() && !scan.hasStopped(),
                 SCANNED_STEPS_PER_READ * host.stepBytes(),
@@ -211,7 +248,7 @@ final class CleaningPass {
         survivors.leaveUnjudged(scan.unscannedFrom(), end);
         var writer =
                 new CopyWriter(route.partitionId(), start, end, survivors, host, topic.batchLimit(), freeNumbers());
-        return walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
+        return walker.walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
                     rereadBytes += sizeOf(batches);
                     return WatchedFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
                             .thenComposeAsync(this::append, node.engine());
@@ -270,75 +307,15 @@ final class CleaningPass {
                 .toList();
     }
 
-    /** Takes a step for each read of the partition from an offset on. Completes on the engine thread. */
-    private CompletableFuture<Void> walk(long from, LongPredicate goesOnAt, int readBytes, Step step) {
-        var done = new WatchedFuture<Void>();
-        walkOn(from, goesOnAt, readBytes, step, done);
-        return done;
-    }
-
-    private void walkOn(long cursor, LongPredicate goesOnAt, int readBytes, Step step, CompletableFuture<Void> done) {
-        long from = nextMessageAt(cursor);
-        if (!goesOnAt.test(from)) {
-            done.complete(null);
-            return;
-        }
-        node.partitions()
-                .readStored(topic, route, from, readBytes)
-                .handleAsync(
-                        (batches, failure) -> {
-                            require(failure == null, "a read has failed");
-                            require(log.isOpen() && isStillAllowed(), "its leader or its policy is changing");
-                            return batches;
-                        },
-                        node.engine())
-                .thenCompose(batches -> {
-                    if (batches.isEmpty() || batches.getFirst().bytes().baseOffset() > from) {
-                        require(nextMessageAt(from) > from, "a read has left messages out");
-                        return WatchedFuture.completedFuture(from);
-                    }
-                    return abortsAmong(batches, from)
-                            .thenCompose(aborts -> step.take(batches, from, aborts))
-                            .thenApply(_ -> batches.getLast().endOffset());
-                })
-                .whenCompleteAsync(
-                        (next, failure) -> {
-                            if (failure == null) {
-                                walkOn(next, goesOnAt, readBytes, step, done);
-                            } else {
-                                done.completeExceptionally(failure);
-                            }
-                        },
-                        node.engine());
-    }
-
-    private CompletableFuture<Aborts> abortsAmong(List<CommittedBatch> batches, long from) {
-        return node.partitions()
-                .findAborts(
-                        topic,
-                        route,
-                        batches.stream()
-                                .map(CommittedBatch::bytes)
-                                .filter(batch -> batch.baseOffset() < stableOffset)
-                                .toList(),
-                        from)
-                .handle((aborts, failure) -> {
-                    require(failure == null, "its aborted transactions aren't known just now");
-                    return aborts;
-                });
-    }
-
-    /** Retention and DeleteRecords go on meanwhile. */
-    private long nextMessageAt(long offset) {
-        return open.piece().gaps().skip(Math.max(offset, open.firstMessageOffset()));
-    }
-
     private CompletableFuture<Void> append(List<Payload> entries) {
         if (entries.isEmpty()) {
             return WatchedFuture.completedFuture(null);
         }
         writtenBytes += entries.stream().mapToLong(Payload::sizeBytes).sum();
-        require(writtenBytes <= Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom()), "the disks are short of space");
+        require(
+                writtenBytes <= Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom())
+                        || (writtenBytes <= plannedBytes && log.headroom() > Headroom.FULL),
+                "the disks are short of space");
         return appendAtTurn(() -> entries);
     }
 
@@ -356,7 +333,7 @@ final class CleaningPass {
         return batches.stream().mapToLong(batch -> batch.bytes().length()).sum();
     }
 
-    private static void require(boolean condition, String otherwise) {
+    static void require(boolean condition, String otherwise) {
         if (!condition) {
             throw new Abandoned(otherwise);
         }

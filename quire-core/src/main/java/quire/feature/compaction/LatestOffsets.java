@@ -35,7 +35,7 @@ final class LatestOffsets {
         }
         words[at] = key.high();
         words[at + 1] = key.low();
-        words[at + 2] = offset + 1;
+        words[at + 2] = Math.max(words[at + 2], offset + 1);
         return true;
     }
 

@@ -72,6 +72,15 @@ final class Survivors {
         }
     }
 
+    /** It changes nothing, and overlooks the tombstones that stay beyond their time. */
+    boolean isLikelyToInclude(Records record) {
+        long offset = record.offset();
+        return jobs.spares(offset)
+                || (record.key() instanceof KeyDigest key
+                        && latest.get(key) <= offset
+                        && (!record.isTombstone() || offset >= tombstonesFrom));
+    }
+
     /** To be asked once for each record, in order. */
     boolean include(Records record) {
         long offset = record.offset();

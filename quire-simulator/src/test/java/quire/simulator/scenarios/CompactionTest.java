@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.feature.compaction.Cleaner;
 import quire.feature.retention.TrimMessage;
@@ -252,6 +253,39 @@ class CompactionTest extends MovedPartitionStory {
         cluster.runFor(ofSeconds(15));
 
         assertThat(orders.produce(value).awaitOutcome()).isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void aTableThatHasMadeTheDisksScarceIsCleanedThoughItsCopyWouldNotFit() {
+        writeTable("key", 6);
+        cluster.nodes().forEach(node -> node.fillDisk(1_200_000));
+        cluster.runFor(ofSeconds(1));
+
+        compactPromptly();
+
+        assertThat(readAfter(ofSeconds(60)).size()).isEqualTo(12);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A pass copies all that lies before its end", withExceptions = AssertionError.class)
+    void aTableOnScarceDisksIsCleanedThoughItsOldestValuesAloneWouldNotFit() {
+        writeTable("lasting", 1);
+        writeTable("key", 5);
+        cluster.nodes().forEach(node -> node.fillDisk(1_200_000));
+        cluster.runFor(ofSeconds(1));
+
+        compactPromptly();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.nodes())
+                .anyMatch(node -> node.broker().service(Cleaner.class).totals().finishedPasses() > 0);
+    }
+
+    /** Its values take 1.8 MB. A simulated pass has room for the keys of two such tables. */
+    private void writeTable(String prefix, int times) {
+        for (int i = 0; i < 12 * times; i++) {
+            write(prefix + i % 12 + "=" + "x".repeat(150_000));
+        }
     }
 
     @Test
