@@ -13,6 +13,8 @@ A known issue may stay only if a real attempt has failed, or no fix is possible.
 | [Listings of groups](../bugs/groups/listing-leaves-groups-out.md#what-cant-be-done) | A client that joins the nodes' answers needs each group in exactly one of them, and no request says which nodes it asks. |
 | [An abandoned request](../bugs/reads/an-abandoned-request-takes-effect-late.md) | A request that was delayed, and whose hang-up was lost, has the bytes of one that was just sent. Requests carry no time, and a node can't ask a client anything. |
 | Two unreadable ends of a log | The third replica may be whole, or an old copy whose only disproof is in those sectors. [Going on](../bugs/storage/a-bad-sector-at-start.md) loses acknowledged messages in the second case. |
+| A node that suddenly gets no CPU is fenced | For those 1.5 s it sends what a dead node sends. A longer wait only moves the limit, and adds itself to every failover. |
+| Writes are refused while a replica is copied | A write needs two flushed copies, and no other journal may take the partition. Only a copy makes the second. |
 | Another program takes the disks | A move ends by a flushed write, and such a disk takes none. Any reserve is finite. |
 | [A retry over a day late](../bugs/producers/a-live-producer-forgotten.md) | Telling it from a new batch takes a row for every producer there has ever been, also for a tenant that retains nothing. |
 | [Exit code 143](../bugs/commands/sigterm-during-the-start.md) | A process has no handler until it has run some code. Two ways to narrow the window failed. |
@@ -28,4 +30,6 @@ A known issue may stay only if a real attempt has failed, or no fix is possible.
 |---|---|
 | `acks=0` without a controller | Such a producer reads no replies, so a close is its only news of a refusal. Keeping the connection would spare its other partitions, and silently drop this one's messages, even after the journal has a leader elsewhere. |
 | [Producer ids without a controller](../bugs/producers/producer-ids-without-a-quorum.md) | Ids that a node makes up by itself aren't ordered, and both forgetting producers and recovering from lost metadata rely on their order. |
+| [Three full replicas wait a minute](../bugs/storage/two-full-replicas.md) | Copying at once was tried. It copies a journal twice that retention is about to free, and mostly for the tenant that is filling the disks, since the others' partitions have moved. |
+| [A link that drops the excess](../bugs/replication/consumers-fill-a-link.md) | A steady load that begins to meet losses is also what a failing card shows. Excusing it would leave such a node its journals. Pacing all replies would prevent the losses, and hasn't been tried. |
 | A disk that can't read whose it is | Starting empty would overwrite what may be another node's disk, or a passing error's only copy. The operator can tell, and the node can't. |

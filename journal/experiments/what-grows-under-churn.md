@@ -37,6 +37,25 @@ Open files stayed between 203 and 229, and threads between 72 and 75. The store 
 
 So an hour is still too short to see the heap level off, and the checkpoints, which hold producers and bills, still grew.
 
+**A fourth run went over twice as fast,** at 3d870e1d with 384 MiB: 7,963 rounds in 56 minutes, half of them in one lasting tenant, and none failed. The caches had filled by the second half.
+Just after each time that Ratis dropped its entries, one node's heap stood at 49.3, 57.2 and 58.5 MiB, after 3,051, 6,060 and 7,675 rounds. Open files stayed between 218 and 235 from the sixth minute on.
+Two dumps, 1,352 rounds apart, showed all that still grew by over 50 KiB:
+
+| held by | KiB | ends at |
+|---|---|---|
+| Subjects of recent commands | 768, 1,536 | 250,000. The table doubles |
+| The settings of the lasting tenant's deleted groups | 3,074, 3,688 | Its quota. They outlast a group, as in Kafka, or a queue that is made again would lack its dead-letter topic |
+| Deleted tenants' rows | 3,122, 3,739 | Never |
+| Producers' rows | 936, 1,133 | A day's |
+| Transactional ids, also of deleted tenants | 730, 879 | A week's |
+| Pages of index entries | 161, 273 | Not traced |
+| Logins that the audit log has told of | 420, 500 | 50,000 |
+| Hashes of deleted topics' names | 1,006, 1,066 | 10,000 |
+
+The controller's recent commits and the memtables were level. So were the data files, at 8 to 9 MB from the ninth minute on, and the controller's folder, which swung between 6 and 11 MB.
+The store's folder still rose, from 25 to 40 MiB, because it holds two checkpoints, and reserve files for three more. Those carry the bills, producers and transactional ids above.
+So apart from the bills, what grows has a limit, but it would take a week to reach them all.
+
 **Why those rows stay.** A deleted tenant's totals are its bill, which the manual says stays, and its catalog row keeps a later tenant of that name from its groups. They take about 750 bytes on each of three nodes, and less in a larger
 cluster, so 30,000 deleted tenants take 22 MB. Dropping them would delete what nobody asked to. The archive of hours can't stand in: it expires, and totals must add up from what the nodes alone report. Nothing was built.
 
