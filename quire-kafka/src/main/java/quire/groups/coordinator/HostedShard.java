@@ -4,11 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
@@ -19,7 +17,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorServices;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.jspecify.annotations.Nullable;
 import quire.feature.transactions.coordinator.TransactionDesk;
@@ -43,14 +40,13 @@ import quire.model.metadata.Topic;
  */
 final class HostedShard implements GroupWork {
     /** The library's scans of a whole shard wait for their commits, which loading must not. It is no tenant's name. */
-    private static final String EXPIRY_LANE = ".expiry";
-
-    private static final int TOMBSTONES_PER_TURN = 4000;
+    static final String EXPIRY_LANE = ".expiry";
 
     final TopicPartition partition;
     final ShardLog log;
     final ShardTenants tenants;
     final ShardTransactions transactions;
+    final ShardDeletions deletions;
     final GroupTimers timers;
     final PatternTasks patterns;
     final LostQueues lostQueues = new LostQueues();
@@ -62,7 +58,6 @@ final class HostedShard implements GroupWork {
     private final FairScheduler scheduler;
     private final GroupMemory memory;
     private final Catalog catalog;
-    private final OffsetRemovals removals;
     private final CompletableFuture<Void> activated = new WatchedFuture<>();
     private @Nullable GroupCoordinatorShard state;
     private @Nullable GroupMetadataManager groups;
@@ -86,8 +81,8 @@ final class HostedShard implements GroupWork {
         this.scheduler = library.scheduler();
         this.memory = memory;
         this.catalog = catalog;
-        this.removals = removals;
-        this.tenants = new ShardTenants(catalog.tenants(), this::evict, scheduler.housekeeping());
+        this.deletions = new ShardDeletions(this, activated, scheduler, removals);
+        this.tenants = new ShardTenants(catalog.tenants(), deletions::evict, scheduler.housekeeping());
         this.transactions = new ShardTransactions(
                 log, tenants, catalog, scheduler, offsets -> write(null, () -> new CoordinatorResult<>(offsets)));
         this.timers = new GroupTimers(library.timer(), memory, this, this::groupOfTimer);
@@ -276,7 +271,7 @@ final class HostedShard implements GroupWork {
         return transactions.withoutPending(tombstones);
     }
 
-    private CompletableFuture<Void> write(
+    CompletableFuture<Void> write(
             @Nullable String groupId, Supplier<CoordinatorResult<Void, CoordinatorRecord>> operation) {
         if (closed) {
             return WatchedFuture.completedFuture(null);
@@ -284,65 +279,6 @@ final class HostedShard implements GroupWork {
         var written = library.runtime().scheduleWriteOperation("upkeep", partition, _ -> operation.get());
         scheduler.runEvents();
         settle(groupId, false);
-        return written;
-    }
-
-    /**
-     * Deletes the offsets of a tenant's deleted topics, a turn's worth at a time. Any thread. If that fails they are still
-     * never served, since they bear their topic's id, and the next loading drops them.
-     */
-    CompletableFuture<Void> deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
-        var more = new AtomicBoolean();
-        Supplier<CoordinatorResult<Void, CoordinatorRecord>> some = () -> {
-            var tombstones =
-                    Objects.requireNonNull(state).onTopicsDeleted(topics).records();
-            more.set(tombstones.size() > TOMBSTONES_PER_TURN);
-            return new CoordinatorResult<>(
-                    tombstones.subList(0, Math.min(tombstones.size(), TOMBSTONES_PER_TURN)), false);
-        };
-        return activated
-                // It waits for its tenant's turn first.
-                .thenRunAsync(() -> {}, scheduler.laneOf(tenant))
-                .thenComposeAsync(
-                        _ -> WatchedFuture.allOf(write(null, some), write(null, () -> forgetQueuesOf(topics))),
-                        scheduler.laneOf(EXPIRY_LANE))
-                .thenCompose(_ -> more.get() ? deleteOffsetsOf(tenant, topics) : WatchedFuture.completedFuture(null));
-    }
-
-    private CoordinatorResult<Void, CoordinatorRecord> forgetQueuesOf(List<DeletedTopic> topics) {
-        return Objects.requireNonNull(state)
-                .maybeCleanupShareGroupState(
-                        topics.stream().map(DeletedTopic::id).collect(Collectors.toSet()));
-    }
-
-    /** Removes all of a deleted tenant's groups, in that name's turns. Any thread. */
-    private CompletableFuture<Void> evict(String tenant) {
-        var more = new AtomicBoolean();
-        removals.begin(tenant);
-        return activated
-                .thenComposeAsync(_ -> evictSome(tenant, more), scheduler.laneOf(tenant))
-                .thenCompose(_ -> more.get()
-                        ? evict(tenant)
-                        : WatchedFuture.runAsync(() -> log.forgetTenant(tenant), scheduler.housekeeping()))
-                .whenComplete((_, failure) -> {
-                    removals.end(tenant, 1);
-                    if (failure != null) {
-                        // The next loading leaves them out.
-                        log.fail();
-                    }
-                });
-    }
-
-    private CompletableFuture<Void> evictSome(String tenant, AtomicBoolean more) {
-        transactions.forgetTenant(tenant);
-        List<String> removed = new ArrayList<>();
-        CompletableFuture<Void> written = write(null, () -> {
-            var some = TenantEviction.next(tenant, Objects.requireNonNull(state), timers, TOMBSTONES_PER_TURN);
-            removed.addAll(some.removed());
-            more.set(!some.tombstones().isEmpty());
-            return new CoordinatorResult<>(some.tombstones());
-        });
-        removed.forEach(groupId -> measure(groupId, false));
         return written;
     }
 
@@ -365,7 +301,7 @@ final class HostedShard implements GroupWork {
         log.index().takeEmptied().forEach(emptied -> measure(emptied, false));
     }
 
-    private void measure(String groupId, boolean joined) {
+    void measure(String groupId, boolean joined) {
         Group group = group(groupId);
 
         if (group == null || group.isEmpty()) {

@@ -161,7 +161,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
             return;
         }
         int step = Math.min(left.size(), SHARDS_PER_DELETION_STEP);
-        var deletions = left.stream().limit(step).map(hosted -> hosted.deleteOffsetsOf(tenant, topics));
+        var deletions = left.stream().limit(step).map(hosted -> hosted.deletions.deleteOffsetsOf(tenant, topics));
         WatchedFuture.allOf(deletions.toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> deleteOffsetsOf(tenant, topics, left.subList(step, left.size())));
     }
