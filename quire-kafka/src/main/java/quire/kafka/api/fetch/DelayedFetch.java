@@ -165,7 +165,7 @@ final class DelayedFetch implements Runnable {
 
     void abandon() {
         if (draft != null) {
-            draft.discardRecords();
+            draft.results.discardRecords();
         }
         end();
         exchange.finishWithoutReply();
@@ -212,7 +212,7 @@ final class DelayedFetch implements Runnable {
         if (draft.waitingChecks() == null) {
             draft.examineQueuedCursors();
         }
-        due |= draft.refusesAny();
+        due |= draft.results.refusesAny();
         if (draft.waitingChecks() instanceof DivergenceChecks checks) {
             await(checks.runSome(), loop, draft::settleChecks);
         } else if (draft.hasDoubts()) {
@@ -223,7 +223,7 @@ final class DelayedFetch implements Runnable {
             await(harvest.readFromDisk(), loop::executeBulk, this::acceptReads);
         } else if (harvest.isStarved() && !due) {
             waitForMemory();
-        } else if (harvest.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !draft.refusesAny()) {
+        } else if (harvest.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !draft.results.refusesAny()) {
             waitForBucket();
         } else if (due || immediate || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
             confirmAndAnswer(draft);
@@ -287,7 +287,7 @@ final class DelayedFetch implements Runnable {
     private void tryAgain() {
         if (draft != null && draft.harvest.isStarved()) {
             draft.harvest.startOver();
-            draft.queueCursorsAgain();
+            draft.results.queueCursorsAgain();
         }
         look();
     }
@@ -316,9 +316,9 @@ final class DelayedFetch implements Runnable {
             draft.harvest.giveUpOnTheBucket();
         }
         LeadershipWait wait = session.directory.broker().barrier().leadershipSince(arrival, loop);
-        draft.requireLeaderships(wait);
+        draft.results.requireLeaderships(wait);
         CompletableFuture<Void> settled = wait.await();
-        if (readsCommitted && draft.findAborts() instanceof CompletableFuture<?> search) {
+        if (readsCommitted && draft.results.findAborts() instanceof CompletableFuture<?> search) {
             settled = WatchedFuture.allOf(settled, search);
         }
         if (settled.isDone()) {
@@ -331,14 +331,14 @@ final class DelayedFetch implements Runnable {
 
     private void answerIfWaiting(LeadershipWait wait) {
         if (state == State.BUSY) {
-            draft().refuseUnconfirmed(wait);
+            draft().results.refuseUnconfirmed(wait);
             answer();
         }
     }
 
     private void answer() {
         var response = draft().finish(exchange, sessionId, explainsDelays);
-        boolean sendsAway = draft().mustSendClientAway();
+        boolean sendsAway = draft().results.mustSendClientAway();
         end();
         exchange.reply(response);
         if (sendsAway) {

@@ -12,11 +12,8 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.InFlightRequest;
-import quire.kafka.quota.ConnectionAllowance;
-import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
-import quire.spi.LeadershipWait;
 
 /** What one {@link DelayedFetch} would say if it answered now: a {@link FetchPartitionResult} for each cursor that has news or an error. */
 final class FetchResponseBuilder {
@@ -25,19 +22,19 @@ final class FetchResponseBuilder {
             Comparator.comparingInt(portion -> portion.cursor.listedAt);
 
     final FetchRecordCollector harvest;
+    final FetchResults results;
 
     private final FetchSession session;
     private final long arrival;
     private final boolean full;
     private final boolean readsCommitted;
-    private final List<FetchPartitionResult> portions = new ArrayList<>(1);
+
     /** Those whose partition seems unknown, or whose offset seems out of range. */
     private final List<FetchPartitionResult> doubtful = new ArrayList<>(0);
 
     private final List<FetchCursor> early = new ArrayList<>(0);
     private @Nullable DivergenceChecks checks;
     private @Nullable FollowerWaits followerWaits;
-    private boolean refusesAny;
     private boolean hasWaitedForEarlyCursors;
 
     /** @param full whether the reply must list every partition, rather than only those with news */
@@ -45,23 +42,10 @@ final class FetchResponseBuilder {
             FetchSession session, FetchRecordCollector harvest, long arrival, boolean full, boolean readsCommitted) {
         this.session = session;
         this.harvest = harvest;
+        this.results = new FetchResults(session, readsCommitted);
         this.arrival = arrival;
         this.full = full;
         this.readsCommitted = readsCommitted;
-    }
-
-    boolean refusesAny() {
-        return refusesAny;
-    }
-
-    /** See {@link PartitionLocator#hasStoodDownFrom}. */
-    boolean mustSendClientAway() {
-        return refusesAny
-                && portions.stream().anyMatch(portion -> session.directory.hasStoodDownFrom(portion.cursor.partition));
-    }
-
-    private boolean servesAny() {
-        return refusesAny ? portions.stream().anyMatch(portion -> !portion.isRefused()) : !portions.isEmpty();
     }
 
     boolean hasDoubts() {
@@ -83,11 +67,6 @@ final class FetchResponseBuilder {
         }
     }
 
-    /** Has the next look try again for the records that there was no memory for. */
-    void queueCursorsAgain() {
-        portions.forEach(portion -> session.enqueue(portion.cursor));
-    }
-
     private void examine(FetchCursor cursor) {
         if (cursor.portion != null && cursor.portion.isRefused()) {
             return;
@@ -98,8 +77,8 @@ final class FetchResponseBuilder {
             case Location.Here here -> examineAsFollower(cursor, here);
             case Location.Elsewhere(Errors error)
             when error == Errors.NOT_LEADER_OR_FOLLOWER && waitsForArrival(cursor) -> early.add(cursor);
-            case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
-            case Location.Unknown _ -> doubtful.add(portionOf(cursor));
+            case Location.Elsewhere(Errors error) -> results.fail(results.portionOf(cursor), error);
+            case Location.Unknown _ -> doubtful.add(results.portionOf(cursor));
         }
     }
 
@@ -132,8 +111,8 @@ final class FetchResponseBuilder {
         if (follower == JournalRow.NOBODY) {
             examine(cursor, here);
         } else {
-            portionOf(cursor).referredTo = follower;
-            refusesAny = true;
+            results.portionOf(cursor).referredTo = follower;
+            results.noteRefusal();
         }
     }
 
@@ -146,7 +125,7 @@ final class FetchResponseBuilder {
         } else if (here.journal().serves(here.route())) {
             examine(cursor, here);
         } else {
-            fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+            results.fail(results.portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
         }
     }
 
@@ -162,32 +141,9 @@ final class FetchResponseBuilder {
             if (isCurrent) {
                 session.enqueue(cursor);
             } else {
-                fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+                results.fail(results.portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
             }
         });
-    }
-
-    /**
-     * librdkafka and older Java clients stay with a follower after an error, unless the leader has changed. So a consumer whose
-     * metadata is good is referred back instead. One that ignores this gets the error next time.
-     */
-    private void referBackToLeaders() {
-        for (FetchPartitionResult portion : portions) {
-            FetchCursor cursor = portion.cursor;
-            if ((portion.error == Errors.NOT_LEADER_OR_FOLLOWER
-                            || portion.error == Errors.KAFKA_STORAGE_ERROR
-                            || portion.error == Errors.UNKNOWN_LEADER_EPOCH)
-                    && session.directory.hint(cursor.partition, Errors.NOT_LEADER_OR_FOLLOWER)
-                            instanceof PartitionLocator.LeaderHint leader
-                    && leader.node().id() != session.directory.broker().nodeId()
-                    && (cursor.leaderEpoch < 0 || cursor.leaderEpoch >= leader.epoch())) {
-                cursor.wasSentToLeader = !cursor.wasSentToLeader;
-                if (cursor.wasSentToLeader) {
-                    fail(portion, Errors.NONE);
-                    portion.referredTo = leader.node().id();
-                }
-            }
-        }
     }
 
     private void examine(FetchCursor cursor, Location.Here here) {
@@ -207,11 +163,11 @@ final class FetchResponseBuilder {
         if (noNews && !full && cursor.portion == null && !needsCheck) {
             return;
         }
-        FetchPartitionResult portion = portionOf(cursor);
+        FetchPartitionResult portion = results.portionOf(cursor);
         if (portion.source != null
                 && portion.source.topic().number() != here.topic().number()) {
             // The name has passed to another topic since this reply was begun.
-            fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+            results.fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
             return;
         }
         portion.source = here;
@@ -240,14 +196,6 @@ final class FetchResponseBuilder {
                 && !session.directory.broker().cluster().mustJump(here.route());
     }
 
-    private FetchPartitionResult portionOf(FetchCursor cursor) {
-        if (cursor.portion == null) {
-            cursor.portion = new FetchPartitionResult(cursor, readsCommitted);
-            portions.add(cursor.portion);
-        }
-        return cursor.portion;
-    }
-
     /**
      * "No such topic" and "out of range" make a consumer give up its place, so a stale node must say neither. Nothing may
      * be examined until the answer has been given to {@link #settleDoubts}.
@@ -268,15 +216,15 @@ final class FetchResponseBuilder {
 
     private void settle(FetchPartitionResult portion, Location location) {
         if (!(location instanceof Location.Here here)) {
-            fail(portion, location.error());
+            results.fail(portion, location.error());
         } else if (portion.cursor.offset < here.startOffset()
                 || isBeyondEnd(portion.cursor.offset, here, here.nextOffset())) {
-            fail(
+            results.fail(
                     portion,
                     session.directory.isStillHere(here) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER);
         } else if (isBeyondEnd(portion.readOffset, here, here.nextOffset())) {
             // What it has gathered is no longer there.
-            fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+            results.fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
         } else {
             session.enqueue(portion.cursor);
         }
@@ -288,14 +236,14 @@ final class FetchResponseBuilder {
         return checks == null || checks.isEmpty() ? null : checks;
     }
 
-    void settleChecks(List<DivergenceChecks.Result> results) {
-        for (var result : results) {
+    void settleChecks(List<DivergenceChecks.Result> outcomes) {
+        for (var result : outcomes) {
             FetchPartitionResult portion = result.portion();
             if (result.error() != Errors.NONE) {
-                fail(portion, result.error());
+                results.fail(portion, result.error());
             } else if (result.divergence() != null) {
                 portion.divergence = result.divergence();
-                refusesAny = true;
+                results.noteRefusal();
             } else {
                 portion.cursor.checkedInEpoch = result.leaderEpoch();
                 session.enqueue(portion.cursor);
@@ -303,79 +251,27 @@ final class FetchResponseBuilder {
         }
     }
 
-    /** Nothing may be examined after this. Returns null unless the reply must wait, which is rare. The wait never fails. */
-    @Nullable
-    CompletableFuture<?> findAborts() {
-        CompletableFuture<?> all = null;
-        for (FetchPartitionResult portion : portions) {
-            if (portion.transactions != null && portion.source instanceof Location.Here here) {
-                var search = portion.transactions.findAborts(here, portion.readOffset);
-                if (!search.isDone()) {
-                    all = all == null ? search : WatchedFuture.allOf(all, search);
-                }
-            }
-        }
-        return all == null ? null : all.handle((_, _) -> true);
-    }
-
-    /** Clients retry, and keep their place. */
-    private void refuseWhereAbortsAreUnknown() {
-        for (FetchPartitionResult portion : portions) {
-            if (portion.transactions != null && !portion.transactions.areAbortsKnown()) {
-                fail(portion, Errors.KAFKA_STORAGE_ERROR);
-            }
-        }
-    }
-
-    /** Nothing may be examined after this. Unless the wait is over at once, {@link #refuseUnconfirmed} comes when it is. */
-    void requireLeaderships(LeadershipWait wait) {
-        for (FetchPartitionResult portion : portions) {
-            if (!portion.isRefused() && portion.source instanceof Location.Here here) {
-                wait.require(here.route().journal(), here.journal());
-            }
-        }
-    }
-
-    void refuseUnconfirmed(LeadershipWait wait) {
-        for (FetchPartitionResult portion : portions) {
-            if (!portion.isRefused()
-                    && portion.source instanceof Location.Here here
-                    && wait.isInDoubt(here.route().journal(), here.journal())) {
-                fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
-            }
-        }
-    }
-
-    private void fail(FetchPartitionResult portion, Errors error) {
-        portion.error = error;
-        portion.discardRecords();
-        portion.startOffset = -1;
-        portion.nextOffset = -1;
-        portion.stableOffset = -1;
-        refusesAny = true;
-    }
-
     /** Words the reply, which takes the records over, and readies the cursors for the next fetch. */
     FetchResponseData finish(InFlightRequest exchange, int sessionId, boolean explainsDelays) {
-        refuseWhereAbortsAreUnknown();
+        results.refuseWhereAbortsAreUnknown();
         putOffEarlyCursors();
         if (explainsDelays) {
-            refuseWhatWouldSeemEmpty();
+            results.refuseWhatWouldSeemEmpty();
         }
         if (session.replicas != null) {
-            referBackToLeaders();
+            results.referBackToLeaders();
         }
-        if (servesAny()) {
+        if (results.servesAny()) {
             exchange.noteServed();
         }
-        billReads(exchange.allowance());
-        exchange.allowance().chargeItems(full ? 0 : portions.size());
-        carryCursorsOver();
+        results.billReads(exchange.allowance());
+        exchange.allowance().chargeItems(full ? 0 : results.portions.size());
+        results.carryCursorsOver(harvest);
         if (full) {
             // Some clients keep only the last of a topic's entries, so its partitions must stay together.
-            portions.sort(AS_LISTED);
+            results.portions.sort(AS_LISTED);
         }
-        return FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
+        return FetchReplies.of(results.portions, sessionId, exchange.version(), session.directory);
     }
 
     /**
@@ -384,75 +280,27 @@ final class FetchResponseBuilder {
      * the client a pause. Otherwise it would seem to have nothing to read, so it is refused.
      */
     private void putOffEarlyCursors() {
-        boolean hasRecords = !early.isEmpty() && portions.stream().anyMatch(portion -> portion.records != null);
+        boolean hasRecords = !early.isEmpty() && results.portions.stream().anyMatch(portion -> portion.records != null);
         for (FetchCursor cursor : early) {
             boolean isListedAsEmpty =
                     cursor.portion == null ? full : cursor.portion.records == null && !cursor.portion.isRefused();
             if (cursor.earlyUntilNanos != 0 && hasWaitedForEarlyCursors && isListedAsEmpty) {
-                fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+                results.fail(results.portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
             } else if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
                 session.enqueue(cursor);
                 if (full && hasRecords) {
-                    portionOf(cursor);
+                    results.portionOf(cursor);
                 } else if (full) {
-                    fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+                    results.fail(results.portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
                 }
             }
         }
-    }
-
-    /** Whatever has kept a partition's messages out, a reply without any records would say that it has none. Clients retry. */
-    private void refuseWhatWouldSeemEmpty() {
-        if (portions.stream().anyMatch(portion -> portion.records != null)) {
-            return;
-        }
-        for (FetchPartitionResult portion : portions) {
-            if (portion.isOwedRecords()) {
-                boolean isMoving = portion.cursor.earlyUntilNanos != 0;
-                fail(portion, isMoving ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.KAFKA_STORAGE_ERROR);
-            }
-        }
-    }
-
-    private void billReads(ConnectionAllowance allowance) {
-        for (FetchPartitionResult portion : portions) {
-            if (portion.records != null && portion.source != null) {
-                allowance.billRead(portion.source.topic(), portion.records.sizeInBytes());
-            }
-        }
-    }
-
-    /** Whatever was not quietly at its end is looked at again next time, starting with those that were passed over. */
-    private void carryCursorsOver() {
-        for (FetchPartitionResult portion : portions) {
-            FetchCursor cursor = portion.cursor;
-            cursor.wasSentToLeader &= portion.isRefused();
-            cursor.toldStartOffset = portion.startOffset;
-            cursor.toldNextOffset = portion.nextOffset;
-            cursor.toldStableOffset = portion.stableOffset;
-            if (portion.records == null && !portion.isRefused() && !portion.isAtEnd) {
-                cursor.timesPassedOver += harvest.isStarved() ? 0 : 1;
-                session.enqueue(cursor);
-            } else {
-                cursor.timesPassedOver = 0;
-            }
-        }
-        for (FetchPartitionResult portion : portions) {
-            if (portion.records != null || portion.isRefused()) {
-                session.enqueue(portion.cursor);
-            }
-        }
-    }
-
-    /** For a reply that won't be sent. */
-    void discardRecords() {
-        portions.forEach(FetchPartitionResult::discardRecords);
     }
 
     void close() {
         if (checks != null) {
             checks.cancel();
         }
-        portions.forEach(portion -> portion.cursor.portion = null);
+        results.portions.forEach(portion -> portion.cursor.portion = null);
     }
 }
