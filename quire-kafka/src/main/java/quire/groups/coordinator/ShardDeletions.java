@@ -28,8 +28,7 @@ record ShardDeletions(
     CompletableFuture<Void> deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
         var more = new AtomicBoolean();
         Supplier<CoordinatorResult<Void, CoordinatorRecord>> some = () -> {
-            var tombstones =
-                    shard.state().onTopicsDeleted(topics).records();
+            var tombstones = shard.state().onTopicsDeleted(topics).records();
             more.set(tombstones.size() > TOMBSTONES_PER_TURN);
             return new CoordinatorResult<>(
                     tombstones.subList(0, Math.min(tombstones.size(), TOMBSTONES_PER_TURN)), false);
@@ -38,7 +37,8 @@ record ShardDeletions(
                 // It waits for its tenant's turn first.
                 .thenRunAsync(() -> {}, scheduler.laneOf(tenant))
                 .thenComposeAsync(
-                        _ -> WatchedFuture.allOf(shard.write(null, some), shard.write(null, () -> forgetQueuesOf(topics))),
+                        _ -> WatchedFuture.allOf(
+                                shard.write(null, some), shard.write(null, () -> forgetQueuesOf(topics))),
                         scheduler.laneOf(HostedShard.EXPIRY_LANE))
                 .thenCompose(_ -> more.get() ? deleteOffsetsOf(tenant, topics) : WatchedFuture.completedFuture(null));
     }

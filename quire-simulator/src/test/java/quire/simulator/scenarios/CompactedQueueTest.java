@@ -333,6 +333,21 @@ class CompactedQueueTest {
         }
 
         @Test
+        @ExpectedToFail(
+                value = "An older build neither lists nor reserves queues",
+                withExceptions = AssertionError.class)
+        void addedPartitionIsSparedWhileAnOlderBuildLeadsIt() {
+            order(QueueOrder.Verb.START);
+            compactPromptly();
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(added.readRecords()).hasSize(2);
+        }
+
+        @Test
         void addedPartitionWaitsWhileAnOlderBuildLeadsTheFirst() {
             upgrade(cluster.nodes().stream()
                     .filter(node -> !row(first).replicas().contains(node.id()))

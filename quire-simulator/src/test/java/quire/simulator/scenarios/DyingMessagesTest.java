@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -69,6 +70,24 @@ class DyingMessagesTest extends QueueStory {
         cluster.runFor(ofSeconds(1));
 
         checkThatOnlyAnOverdueLetterPasses(letters, "disks are full");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its letter has no room, and it may not go without one",
+            withExceptions = AssertionError.class)
+    void retentionFreesDisksWhoseReserveIsGoneThoughAMessageAwaitsItsLetter() {
+        SimulatedPartition letters = createLetters();
+        cluster.nodes().forEach(node -> node.fillDisk(12_000));
+        cluster.runFor(ofSeconds(1));
+        rejectTheSecond();
+        cluster.nodes().forEach(node -> node.fillDisk(1));
+        cluster.runFor(ofSeconds(1));
+
+        retainBriefly();
+
+        assertThat(jobs.startOffset()).isEqualTo(3);
+        assertThat(letters.consumeAll()).containsExactly("[1-2]");
     }
 
     @Test
