@@ -9,8 +9,9 @@
 
 **Cost.** Those groups count twice once they are loaded. So a tenant near its quota may have to wait out the three seconds for a new group or member.
 
-**Left.** A journal that takes longer to load, or has no leader, counts for nothing meanwhile. Waiting for it would keep such tenants' other groups from growing for as long as it is down.
+**Second fix.** A journal that took longer to load, or had no leader, counted for nothing meanwhile. Now each node asks the journal's new leader, which answers only once it has loaded and announced its groups.
+A draft had a new field for that answer. Silence does as well, and needs no new format.
 
-[An unfinished patch](groups-in-transit-did-not-count.patch) asks each journal's new leader until it has loaded and announced its groups. Its test fails: `followCoordinators` has yet to call `noteUnloaded`.
+**Left.** The wait ends after 30 s. Holdings aren't announced by journal, so all the node's groups count meanwhile, also those that have been loaded. Without an end, one journal that stays down would keep tenants at half their quota.
 
-**Test.** `ClusterHoldingsTest.aDeadNodesGroupsCountForAsLong…`.
+**Tests.** `ClusterHoldingsTest.aDeadNodesGroupsCountUntil…`. `…CountHoweverLong…` shows what is left, and is expected to fail.

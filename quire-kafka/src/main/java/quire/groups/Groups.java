@@ -126,6 +126,11 @@ public final class Groups implements AutoCloseable {
         return coordinator.isSettled(tenant);
     }
 
+    /** See {@link Coordinator#hasLoaded}. */
+    public boolean hasLoaded(int journal) {
+        return coordinator.hasLoaded(journal);
+    }
+
     public ThreadProgress progress() {
         return coordinator.progress();
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quire.feature.quotas.GroupHoldings;
 import quire.feature.quotas.Held;
+import quire.kafka.InMemoryBroker;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
@@ -61,6 +62,19 @@ class ClusterGroupQuotaTest {
         assertThat(join("two")).isEqualTo(Errors.NONE);
         assertThat(join("three")).isEqualTo(Errors.NONE);
         assertThat(join("four")).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+
+    @Test
+    void aNodeSaysThatItHasLoadedItsJournalsOnlyOnceTheirGroupsCount() {
+        groups.commit(1);
+        IntStream.range(0, InMemoryBroker.JOURNALS)
+                .forEach(journal -> groups.broker.setLeader(journal, GroupsFixture.OTHER_NODE));
+        GroupsFixture.eventually(groups::hasLoadedAll, isLoaded -> !isLoaded);
+
+        groups.restartWith(Groups.MEMORY_BYTES);
+
+        GroupsFixture.eventually(groups::hasLoadedAll, isLoaded -> isLoaded);
+        assertThat(groups.holdings().here("acme").groups()).isOne();
     }
 
     @Test

@@ -113,6 +113,10 @@ final class GroupsFixture implements AutoCloseable {
         return groups.holdings();
     }
 
+    boolean hasLoadedAll() {
+        return IntStream.range(0, InMemoryBroker.JOURNALS).allMatch(groups::hasLoaded);
+    }
+
     GroupStats stats() {
         return groups.stats();
     }

@@ -127,6 +127,7 @@ public final class Node implements NodeView {
         var _ = host.ask(engine -> {
             engine.service(RateExchange.class).connect(kafka.accounts().rates());
             engine.service(HoldingsExchange.class).connect(groups.holdings(), groups::isSettled);
+            engine.service(HoldingsExchange.class).followLoading(groups::hasLoaded);
             return true;
         });
     }

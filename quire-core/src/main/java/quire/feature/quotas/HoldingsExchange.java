@@ -3,6 +3,7 @@ package quire.feature.quotas;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.feature.quotas.QuotaMessage.AnnounceHoldings;
@@ -69,6 +71,10 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     /** By journal of groups, its leader. */
     private final Map<Integer, Integer> coordinators = new HashMap<>();
 
+    /** The journals whose leaders are being asked whether they have loaded them. */
+    private final Set<Integer> askedAbout = new HashSet<>();
+
+    private IntPredicate isLoaded = _ -> true;
     private GroupHoldings holdings;
     private Predicate<String> isSettled = _ -> true;
     private Topology topology = Topology.EMPTY;
@@ -89,6 +95,11 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         limitsReviewed = -1;
         frontEnds.connect(this);
         peers.values().forEach(peer -> peer.holdings.keySet().forEach(this::addUp));
+    }
+
+    /** @param loaded whether this node's holdings include all the groups of a journal that it leads */
+    public void followLoading(IntPredicate loaded) {
+        isLoaded = loaded;
     }
 
     @Override
@@ -141,6 +152,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
                 } else if (peers.get(former) instanceof Peer peer && peer.counts()) {
                     inTransit.noteDeparture(former, peer.holdings);
                 }
+                inTransit.noteUnloaded(row.id(), former);
             }
         }
     }
@@ -164,11 +176,42 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     public void tick() {
         rounds = 0;
         inTransit.tick().forEach(this::addUp);
+        inTransit.awaitedJournals().forEach(this::askWhetherLoaded);
         reviewLimits();
         announce();
         if (!toCount.isEmpty()) {
             countWaiting();
         }
+    }
+
+    private void askWhetherLoaded(int journal) {
+        int leader = node.cluster().topology().leaderOf(journal);
+        if (leader == node.config().self().node()) {
+            if (isLoaded.test(journal)) {
+                inTransit.noteLoaded(journal);
+            }
+        } else if (leader != JournalRow.NOBODY && askedAbout.add(journal)) {
+            long version = node.cluster().version();
+            node.calls()
+                    .ask(() -> leader, id -> new CountHoldings(id, version, List.of()), HoldingsCounted.class, PATIENCE)
+                    .thenAccept(reply -> {
+                        askedAbout.remove(journal);
+                        if (reply.isPresent() && node.cluster().topology().leaderOf(journal) == leader) {
+                            inTransit.noteLoaded(journal);
+                        }
+                    });
+        }
+    }
+
+    private boolean isLoading() {
+        return node.cluster().topology().journals().stream()
+                .anyMatch(row -> row.kind() == JournalKind.GROUPS
+                        && row.leader() == node.config().self().node()
+                        && !isLoaded.test(row.id()));
+    }
+
+    private boolean hasNewsFor(int other) {
+        return !holdings.due.isEmpty() || (peers.get(other) instanceof Peer peer && !peer.untold.isEmpty());
     }
 
     /** A lower quota can make a holding worth announcing. */
@@ -282,6 +325,10 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     /** With older metadata than the asker's, this node may still hold groups that have moved or been deleted. */
     private void answer(Member from, CountHoldings question) {
+        if (question.tenants().isEmpty()
+                && (node.cluster().version() < question.version() || isLoading() || hasNewsFor(from.node()))) {
+            return;
+        }
         List<TenantHolding> rows = new ArrayList<>();
         for (String tenant : question.tenants()) {
             if (node.cluster().version() >= question.version() && isSettled.test(tenant)) {

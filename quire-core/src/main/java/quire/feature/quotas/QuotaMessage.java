@@ -68,7 +68,10 @@ public sealed interface QuotaMessage extends Message {
 
     record HoldingsHeard(long id) implements QuotaMessage, PeerReply {}
 
-    /** @param version of the sender's metadata */
+    /**
+     * @param version of the sender's metadata
+     * @param tenants if there are none, the answer comes only if the node has loaded and announced all its groups. Release 0.2.0 always answers.
+     */
     record CountHoldings(long id, long version, List<String> tenants) implements QuotaMessage {}
 
     record HoldingsCounted(long id, List<TenantHolding> rows) implements QuotaMessage, PeerReply {}

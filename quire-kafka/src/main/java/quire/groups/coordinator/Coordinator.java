@@ -204,6 +204,11 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                 && running.watchHoldingsOf(tenant).getAsBoolean();
     }
 
+    /** Whether all the groups of a journal that this node leads count against their quotas here. Any thread. */
+    public boolean hasLoaded(int journal) {
+        return shards instanceof Shards running ? running.hasLoaded(journal) : shardTopic() == null;
+    }
+
     private long quotasVersion() {
         return broker.cluster().catalog().tenants().version();
     }

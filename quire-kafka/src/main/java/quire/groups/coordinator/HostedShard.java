@@ -119,6 +119,11 @@ final class HostedShard implements GroupWork {
         scheduler.housekeeping().execute(this::loadIfPutOff);
     }
 
+    /** Any thread. */
+    boolean isLoaded() {
+        return activated.isDone();
+    }
+
     void whenActive(Runnable task) {
         activated.thenRun(task);
     }

@@ -223,6 +223,13 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         return leadership == null ? null : new ServedJournal(leadership, used);
     }
 
+    /** Any thread. */
+    boolean hasLoaded(int journal) {
+        return !layout.journals().contains(journal)
+                || (servingAllOf(journal) instanceof ServedJournal served
+                        && served.shards().stream().allMatch(HostedShard::isLoaded));
+    }
+
     /** Whether the shard's loading keeps failing. Any thread. */
     boolean isStuck(int index) {
         return shards.get(index) instanceof Shard shard

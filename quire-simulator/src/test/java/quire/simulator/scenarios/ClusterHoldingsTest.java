@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,22 +93,47 @@ class ClusterHoldingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "They count for three seconds", withExceptions = AssertionError.class)
     void aDeadNodesGroupsCountUntilAnotherHasLoadedThem() {
+        var isLoaded = new AtomicBoolean();
         SimulatedCluster pooled = SimulatedCluster.withNodes(4).pool(1, 1).start();
+        List<GroupHoldings> others = killCoordinatorOfTenGroups(pooled, isLoaded);
+
+        pooled.runFor(ofSeconds(10));
+        assertThat(others).allMatch(other -> other.elsewhere(TENANT).groups() == 10);
+
+        isLoaded.set(true);
+        pooled.runFor(ofSeconds(2));
+        assertThat(others).allMatch(other -> other.elsewhere(TENANT).groups() == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "They count for half a minute at most", withExceptions = AssertionError.class)
+    void aDeadNodesGroupsCountHoweverLongTheirLoadingTakes() {
+        SimulatedCluster pooled = SimulatedCluster.withNodes(4).pool(1, 1).start();
+        List<GroupHoldings> others = killCoordinatorOfTenGroups(pooled, new AtomicBoolean());
+
+        pooled.runFor(ofSeconds(60));
+
+        assertThat(others).allMatch(other -> other.elsewhere(TENANT).groups() == 10);
+    }
+
+    /** Returns the other nodes' holdings. */
+    private List<GroupHoldings> killCoordinatorOfTenGroups(SimulatedCluster pooled, AtomicBoolean isLoaded) {
         SimulatedNode coordinator = pooled.createPartition(Topic.GROUPS).leader();
         pooled.administer(new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 10L)));
-        GroupHoldings other = connect(pooled.node((coordinator.id() + 1) % 4));
+        List<GroupHoldings> others = pooled.nodes().stream()
+                .filter(node -> node != coordinator)
+                .map(this::connect)
+                .toList();
+        pooled.nodes()
+                .forEach(node -> node.broker().service(HoldingsExchange.class).followLoading(_ -> isLoaded.get()));
         connect(coordinator).add(TENANT, new Held(10, 0, 0));
         pooled.runFor(ofSeconds(2));
-        if (other.elsewhere(TENANT).groups() != 10) {
+        if (others.getFirst().elsewhere(TENANT).groups() != 10) {
             throw new IllegalStateException("the groups weren't announced");
         }
-
         coordinator.kill();
-        pooled.runFor(ofSeconds(10));
-
-        assertThat(other.elsewhere(TENANT).groups()).isEqualTo(10);
+        return others;
     }
 
     @Test
