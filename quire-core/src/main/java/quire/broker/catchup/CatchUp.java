@@ -106,10 +106,9 @@ public final class CatchUp {
         ticksUntilAsking--;
         ticksLeftForEviction--;
         puller.tick();
-        // One that gets nowhere must not keep the others from their turn.
         if (++fruitlessTicks > 2 * PATIENCE_TICKS) {
             fruitlessTicks = 0;
-            budget.finish(journal.id());
+            budget.giveUpTurn(journal.id(), target != null);
             return;
         }
         proceed();
@@ -117,6 +116,9 @@ public final class CatchUp {
 
     /** Asks for whatever comes next, the state or more batches, if the node's budget allows. */
     public void proceed() {
+        if (target == null && !budget.tryHoldSecondState(journal.id())) {
+            return;
+        }
         boolean throttled = firstRound && !journal.replicaSet().isShortOfCopies();
         if (throttled && !(budget.tryStart(journal.id()) && budget.hasBytes())) {
             return;

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import quire.model.Ticks;
 
 /** Shares a node's rate of copying among its replicas that are behind. */
@@ -22,6 +23,15 @@ public final class CatchUpBudget {
 
     private static final int RECENT_TICKS = 10 * Ticks.PER_SECOND;
 
+    /** Beyond this, a heap can't hold all its states twice. Only 0.2.0 let one get so full. */
+    private static final double OVERFULL_HEAP = 1.5;
+
+    /** Those that get nowhere keep their second states, but must not stop all the others at once. */
+    private static final int MOST_STALLED_STATES = 3;
+
+    private final IntToDoubleFunction heapFullness;
+    private final Set<Integer> holdingTwoStates = new HashSet<>();
+    private final Set<Integer> stalledWithTwoStates = new HashSet<>();
     private volatile long bytesPerTick;
     private final int replyBytes;
     private final Map<Integer, Integer> repliesByJournal = new HashMap<>();
@@ -31,7 +41,9 @@ public final class CatchUpBudget {
     private boolean givingWay;
     private double recentBytesPerTick;
 
-    public CatchUpBudget(long bytesPerSecond, int replyBytes) {
+    /** @param heapFullness of a journal's replicas, as a multiple of the written partitions that they would admit */
+    public CatchUpBudget(long bytesPerSecond, int replyBytes, IntToDoubleFunction heapFullness) {
+        this.heapFullness = heapFullness;
         this.replyBytes = replyBytes;
         this.bytesPerTick = bytesPerSecond / Ticks.PER_SECOND;
         this.bytes = bytesPerTick;
@@ -40,6 +52,19 @@ public final class CatchUpBudget {
     /** Any thread may call it. */
     public void setRate(long bytesPerSecond) {
         bytesPerTick = bytesPerSecond / Ticks.PER_SECOND;
+    }
+
+    /** A replica that catches up holds the leader's state beside its own. */
+    boolean tryHoldSecondState(int journal) {
+        if ((holdingTwoStates.isEmpty() && stalledWithTwoStates.size() < MOST_STALLED_STATES)
+                || !isHeapOverfull(journal)) {
+            holdingTwoStates.add(journal);
+        }
+        return holdingTwoStates.contains(journal);
+    }
+
+    public boolean isHeapOverfull(int journal) {
+        return heapFullness.applyAsDouble(journal) > OVERFULL_HEAP;
     }
 
     boolean tryStart(int journal) {
@@ -64,6 +89,16 @@ public final class CatchUpBudget {
     public void finish(int journal) {
         repliesByJournal.remove(journal);
         copying.remove(journal);
+        holdingTwoStates.remove(journal);
+        stalledWithTwoStates.remove(journal);
+    }
+
+    /** For a journal that gets nowhere, and must not keep the others from their turn. */
+    void giveUpTurn(int journal, boolean keepsSecondState) {
+        finish(journal);
+        if (keepsSecondState) {
+            stalledWithTwoStates.add(journal);
+        }
     }
 
     boolean hasBytes() {

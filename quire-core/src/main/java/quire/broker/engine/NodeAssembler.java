@@ -167,7 +167,10 @@ final class NodeAssembler {
                 backlogReads::acknowledged);
         writes = new WriteDispatcher(cluster, this::hosted, telemetry, host::elapsedNanos);
 
-        catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
+        catchUpBudget = new CatchUpBudget(
+                config.catchUpBytesPerSecond(),
+                config.copyReplyBytes(),
+                journal -> services.get(HeapRoom.class).fullness(HeapRoom.Use.PARTITIONS, journal));
         Function<Replica, PartitionReads> readsOf =
                 replica -> new PartitionReads(replica, backlogReads, history, evicted, detachedReads);
         var leaders = new LeaderRoleAssembler(

@@ -132,7 +132,8 @@ public final class FollowerRole {
     }
 
     private void pollForTrims() {
-        if (trimPoll.tick(missesTrims())) {
+        // Each answer is a whole state.
+        if (trimPoll.tick(missesTrims() && (isLeftOutFull() || !budget.isHeapOverfull(journal.id())))) {
             surroundings.send(
                     journal.row().leader(),
                     new CopyMessage.WantState(journal.id(), journal.row().lossEpoch()));

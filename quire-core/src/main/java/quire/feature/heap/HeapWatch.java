@@ -67,7 +67,9 @@ final class HeapWatch implements HeapRoom {
     @Override
     public double fullness(Use use, int journal) {
         Topology topology = node.cluster().topology();
-        List<Integer> replicas = topology.journal(journal).replicas();
+        // A loss of metadata can take a row away.
+        List<Integer> replicas =
+                journal < topology.journals().size() ? topology.journal(journal).replicas() : List.of(self());
         double fullness = (double) heapNeededBy(use) / HeapLimits.smallestHeap(topology, replicas);
         for (Integer replica : replicas) {
             if (reports.get(replica) instanceof Report report && tick - report.tick() < REPORT_LIFE_TICKS) {

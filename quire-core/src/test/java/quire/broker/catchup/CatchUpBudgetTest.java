@@ -9,7 +9,31 @@ import quire.model.Ticks;
 class CatchUpBudgetTest {
     private static final int MIB = 1 << 20;
 
-    private final CatchUpBudget budget = new CatchUpBudget(100 * MIB, MIB);
+    private final CatchUpBudget budget = new CatchUpBudget(100 * MIB, MIB, _ -> 1);
+
+    @Test
+    void onlyAnOverfullHeapCatchesUpOneJournalAtATime() {
+        var overfull = new CatchUpBudget(100 * MIB, MIB, _ -> 2.7);
+
+        assertThat(IntStream.range(0, 45).filter(budget::tryHoldSecondState)).hasSize(45);
+        assertThat(IntStream.range(0, 45).filter(overfull::tryHoldSecondState)).containsExactly(0);
+        overfull.finish(0);
+        assertThat(IntStream.range(1, 45).filter(overfull::tryHoldSecondState)).containsExactly(1);
+    }
+
+    @Test
+    void catchUpsThatGetNowhereDoNotFillAnOverfullHeap() {
+        var overfull = new CatchUpBudget(100 * MIB, MIB, _ -> 2.7);
+
+        for (int journal = 0; journal < 3; journal++) {
+            assertThat(overfull.tryHoldSecondState(journal)).isTrue();
+            overfull.giveUpTurn(journal, true);
+        }
+
+        assertThat(overfull.tryHoldSecondState(3)).isFalse();
+        overfull.finish(1);
+        assertThat(overfull.tryHoldSecondState(3)).isTrue();
+    }
 
     @Test
     void itSaysWhenItsLimitMayBeWhatSlowsTheCopies() {

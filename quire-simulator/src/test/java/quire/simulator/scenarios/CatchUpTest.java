@@ -3,11 +3,16 @@ package quire.simulator.scenarios;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus;
+import quire.feature.heap.HeapMessage.HeapUsage;
+import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
@@ -85,6 +90,30 @@ class CatchUpTest extends OneJournalStory {
         answers.deliver();
 
         orders.awaitInSync(a, b, c);
+    }
+
+    /** Only 0.2.0 lets a heap get so full. A replica that catches up holds the leader's state beside its own. */
+    @Test
+    void nodesWithOverfullHeapsCatchUpOneJournalAtATime() {
+        var others = IntStream.range(0, 4)
+                .mapToObj(index -> cluster.createPartitionOn("other" + index, Map.of(), List.of(a, b, c)))
+                .toList();
+        c.kill();
+        others.forEach(partition -> partition.fill(100));
+        var verdicts = cluster.network().hold(sent -> sent.message() instanceof ReplicationMessage.TooFarBehind);
+        c.start();
+        cluster.runFor(ofSeconds(3));
+        c.broker().receive(a.broker().self(), new HeapUsage(270, 0, 0, 0));
+        Set<Integer> asked = new HashSet<>();
+        var questions = cluster.network()
+                .hold(sent -> sent.message() instanceof CopyMessage.WantState want && asked.add(want.journal()));
+
+        verdicts.deliver();
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(asked).hasSize(1);
+        questions.deliver();
+        others.forEach(partition -> partition.awaitInSync(a, b, c));
     }
 
     @Test
