@@ -3,14 +3,17 @@ package quire.feature.tiering.backup;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
+import quire.feature.tiering.backup.RestoreMessage.LostSpan;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
@@ -22,6 +25,7 @@ import quire.model.entry.Payload;
 import quire.model.entry.SavedPiece;
 import quire.model.metadata.CommitFloor;
 import quire.model.metadata.Restoration;
+import quire.model.metadata.Topic;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.spi.ControlLog;
@@ -41,7 +45,7 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                 .thenCompose(isCurrent ->
                         isCurrent && node.cluster().restoration().isUnderWay()
                                 ? find(node.cluster().restoration(), request.backup())
-                                        .thenComposeAsync(found -> commit(found, callId), node.engine())
+                                        .thenComposeAsync(found -> commit(found, request.lost(), callId), node.engine())
                                 : completedFuture(Optional.empty()))
                 .exceptionally(failure ->
                         Optional.of(new BackupLoaded(callId, Failures.describe(failure), CommitFloor.NONE, 0, 0)));
@@ -62,13 +66,14 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                         Manifest::read));
     }
 
-    private CompletableFuture<Optional<BackupLoaded>> commit(Optional<Found<Manifest>> found, long callId) {
+    private CompletableFuture<Optional<BackupLoaded>> commit(
+            Optional<Found<Manifest>> found, List<LostSpan> lost, long callId) {
         // The restore has read it, so a listing that lacks it is wrong.
         if (found.isEmpty() || !log.isOpen() || !node.cluster().restoration().isUnderWay()) {
             return completedFuture(Optional.empty());
         }
         BackupName name = found.get().name();
-        Manifest manifest = found.get().contents();
+        Manifest manifest = without(lost, found.get().contents());
         var loaded = new BackupLoaded(
                 callId,
                 "",
@@ -92,6 +97,23 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
         entriesOf(manifest, journal.replica().state()).forEach(log::appendControl);
         return log.appendControl(manifest.tiers())
                 .thenApply(outcome -> Optional.of(loaded).filter(_ -> outcome == Outcome.OK));
+    }
+
+    private Manifest without(List<LostSpan> lost, Manifest manifest) {
+        Map<Long, List<LostSpan>> byPiece = lost.stream()
+                .sorted(Comparator.comparingLong(LostSpan::from))
+                .collect(Collectors.groupingBy(LostSpan::pieceId));
+        List<SavedPiece> pieces = manifest.pieces().stream()
+                .map(saved -> byPiece.get(saved.id()) instanceof List<LostSpan> spans
+                        ? IntactStretch.longestOf(saved, spans).cut(saved, !isShard(saved))
+                        : saved)
+                .toList();
+        return manifest.withPieces(pieces, manifest.completeMillis());
+    }
+
+    private boolean isShard(SavedPiece saved) {
+        return node.cluster().catalog().topic(Topic.numberOf(saved.id())) instanceof Topic topic
+                && topic.name().equals(Topic.GROUPS);
     }
 
     private boolean holdsAllOf(Manifest manifest) {

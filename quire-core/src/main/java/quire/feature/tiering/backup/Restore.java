@@ -103,7 +103,7 @@ public final class Restore {
         errand.forEachJournal(
                 manifests.size(),
                 index ->
-                        load(manifests.get(index).getKey(), manifests.get(index).getValue()),
+                        load(manifests.get(index).getKey(), manifests.get(index).getValue(), checked),
                 (reply, index) -> onLoaded(reply, manifests.get(index).getKey()));
         int epoch = IntStream.concat(
                         saved.journals().stream().mapToInt(JournalRow::epoch),
@@ -162,14 +162,19 @@ public final class Restore {
         }
     }
 
-    private CompletableFuture<Optional<BackupLoaded>> load(int journal, BackupName manifest) {
-        String name = node.cluster().versions().allows(2) ? manifest.text() : "";
+    private CompletableFuture<Optional<BackupLoaded>> load(int journal, BackupName manifest, RestorePlan checked) {
+        boolean mayTellMore = node.cluster().versions().allows(2);
+        String name = mayTellMore ? manifest.text() : "";
+        List<RestoreMessage.LostSpan> lost = checked.lostExtents().getOrDefault(journal, List.of()).stream()
+                .filter(_ -> mayTellMore)
+                .map(RestoreMessage.LostSpan::of)
+                .toList();
         return completedFuture(journal)
                 .thenComposeAsync(
                         _ -> node.calls()
                                 .ask(
                                         () -> node.cluster().topology().leaderOf(journal),
-                                        id -> new RestoreMessage.LoadBackup(journal, id, name),
+                                        id -> new RestoreMessage.LoadBackup(journal, id, name, lost),
                                         BackupLoaded.class,
                                         LOADING),
                         node.engine());

@@ -1,10 +1,13 @@
 package quire.feature.tiering.backup;
 
 import java.util.List;
+import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.Span;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.codec.ByteReader;
+import quire.model.codec.ByteWriter;
 import quire.model.codec.Since;
 import quire.model.metadata.CommitFloor;
 import quire.spi.MessageFamily;
@@ -16,8 +19,41 @@ public sealed interface RestoreMessage extends Message {
         return Lane.CONTROL;
     }
 
-    /** @param backup the name of the one that the restore has checked; if empty, the latest from before the restore's time */
-    record LoadBackup(int journal, long id, @Since(2) String backup) implements RestoreMessage, JournalMessage {}
+    /**
+     * @param backup the name of the one that the restore has checked; if empty, the latest from before the restore's time
+     * @param lost what the bucket can't give of its tables and groups' shards
+     */
+    record LoadBackup(
+            int journal,
+            long id,
+            @Since(2) String backup,
+            @Since(2) List<LostSpan> lost) implements RestoreMessage, JournalMessage {}
+
+    record LostSpan(long pieceId, long from, long bytesBefore, long to, long bytesAfter, int lastEpoch) {
+        static LostSpan of(Extent extent) {
+            Span span = extent.span();
+            return new LostSpan(
+                    extent.piece().pieceId(),
+                    span.baseOffset(),
+                    span.bytesBefore(),
+                    span.endOffset(),
+                    span.bytesAfter(),
+                    span.lastEpoch());
+        }
+
+        void write(ByteWriter out) {
+            out.int64(pieceId)
+                    .int64(from)
+                    .int64(bytesBefore)
+                    .int64(to)
+                    .int64(bytesAfter)
+                    .int32(lastEpoch);
+        }
+
+        static LostSpan read(ByteReader in) {
+            return new LostSpan(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int32());
+        }
+    }
 
     /**
      * The numbers are all 0 if the journal had no backup.
@@ -44,8 +80,11 @@ public sealed interface RestoreMessage extends Message {
             .add(
                     184,
                     LoadBackup.class,
-                    (m, out) -> out.int32(m.journal()).int64(m.id()).string(m.backup()),
-                    in -> new LoadBackup(in.int32(), in.int64(), in.string()))
+                    (m, out) -> out.int32(m.journal())
+                            .int64(m.id())
+                            .string(m.backup())
+                            .structs(m.lost(), LostSpan::write),
+                    in -> new LoadBackup(in.int32(), in.int64(), in.string(), in.structs(LostSpan::read)))
             .add(
                     185,
                     BackupLoaded.class,

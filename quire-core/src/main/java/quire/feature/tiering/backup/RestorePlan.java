@@ -1,14 +1,17 @@
 package quire.feature.tiering.backup;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import quire.feature.tiering.object.Extent;
 import quire.model.metadata.JournalKind;
 
 /**
  * What a restore from one cluster's backups would give. {@link RestorePlanner} makes it.
  *
  * @param manifests by journal. One without a backup has none.
+ * @param lostExtents by journal, what its tables and groups' shards must do without
  * @param asOfMillis no backup in it has a later wall time
  * @param completeMillis every message that was acknowledged before this wall time would be there, but for what is {@link #missing}
  * @param unsaved a line for the operator about each journal without a backup, and each topic whose objects are lost
@@ -18,6 +21,7 @@ public record RestorePlan(
         SavedCatalog catalog,
         List<JournalKind> journals,
         SortedMap<Integer, BackupName> manifests,
+        Map<Integer, List<Extent>> lostExtents,
         long asOfMillis,
         long completeMillis,
         List<String> unsaved,

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,7 @@ import java.util.stream.IntStream;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.PrefixOwner;
-import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.Extent;
 import quire.model.StepFailedException;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
@@ -34,8 +33,7 @@ final class RestorePlanner {
     /** A journal that is in so many of the catalog's backups has had time for one of its own. */
     private static final int BACKUPS_OF_A_YOUNG_JOURNAL = 2;
 
-    private record Checked(
-            List<BackupName> listed, Optional<Found<Manifest>> chosen, Map<ObjectName, Set<Long>> lost) {}
+    private record Checked(List<BackupName> listed, Optional<Found<Manifest>> chosen, SavedObjects.Losses lost) {}
 
     private final BucketService bucket;
     private final OperatorErrand errand;
@@ -60,6 +58,7 @@ final class RestorePlanner {
     private final SavedObjects objects;
     private final RemovalSearch removals;
     private final List<String> unsaved = new ArrayList<>();
+    private final Map<Integer, List<Extent>> lostExtents = new TreeMap<>();
     private long completeMillis;
 
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
@@ -121,6 +120,7 @@ final class RestorePlanner {
                 catalog,
                 journals,
                 chosen,
+                lostExtents,
                 asOfMillis.orElse(latestMillis),
                 completeMillis,
                 List.copyOf(unsaved),
@@ -243,9 +243,10 @@ final class RestorePlanner {
         BackupFolder folder = folderOf(journal);
         return backupsOf(journal)
                 .thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
-                        .thenCompose(chosen -> chosen.map(found -> objects.lostOf(found.contents()))
-                                .orElse(completedFuture(Map.of()))
-                                .thenApply(lost -> new Checked(listed, chosen, lost))));
+                        .thenCompose(
+                                chosen -> chosen.map(found -> objects.lossesOf(found.contents(), topics::holdsState))
+                                        .orElse(completedFuture(SavedObjects.Losses.none()))
+                                        .thenApply(lost -> new Checked(listed, chosen, lost))));
     }
 
     private void add(Checked checked, int journal) {
@@ -263,10 +264,12 @@ final class RestorePlanner {
         } else {
             addUnsaved(journal, "has no backup from after its first uploads");
         }
-        Map<Long, ObjectName> examples = new TreeMap<>();
-        checked.lost.forEach((object, numbers) -> numbers.forEach(number -> examples.putIfAbsent(number, object)));
-        examples.forEach((number, object) -> unsaved.add("%s: the bucket has lost objects with its messages, such as %s"
-                .formatted(topics.nameOf(number), object)));
+        lostExtents.put(journal, checked.lost.readBack());
+        checked.lost
+                .examples()
+                .forEach((number, object) ->
+                        unsaved.add("%s: the bucket has lost or damaged objects with its messages, such as %s"
+                                .formatted(topics.nameOf(number), object)));
     }
 
     /** A young journal rightly has nothing saved, and nothing from before it was made. */

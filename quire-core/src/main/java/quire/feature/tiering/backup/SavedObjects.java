@@ -3,22 +3,25 @@ package quire.feature.tiering.backup;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.state.Retirements;
 import quire.feature.tiering.state.Run;
 import quire.model.entry.SavedPiece;
@@ -65,16 +68,42 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                 });
     }
 
-    /** The objects that the manifest needs and the bucket lacks, with the numbers of the topics whose messages they held. */
-    CompletableFuture<Map<ObjectName, Set<Long>>> lostOf(Manifest manifest) {
+    /**
+     * What a manifest needs, and the bucket can't give.
+     *
+     * @param examples by topic number, an object that held some of its messages
+     * @param readBack all such extents of the pieces that were read back
+     */
+    record Losses(SortedMap<Long, ObjectName> examples, List<Extent> readBack) {
+        static Losses none() {
+            return new Losses(new TreeMap<>(), new ArrayList<>());
+        }
+
+        private void add(Extent extent, boolean isReadBack) {
+            examples.putIfAbsent(
+                    Topic.numberOf(extent.piece().pieceId()), extent.place().object());
+            if (isReadBack) {
+                readBack.add(extent);
+            }
+        }
+    }
+
+    /** @param isReadBack tells by its id whether every byte of a piece is checked. The others' objects need only exist. */
+    CompletableFuture<Losses> lossesOf(Manifest manifest, LongPredicate isReadBack) {
         Map<PieceKey, SavedPiece> pieces = Manifest.byKey(manifest.pieces());
         Predicate<Extent> isNeeded = extent -> pieces.get(extent.piece()) instanceof SavedPiece piece
-                && extent.span().endOffset() > piece.extent().startOffset();
+                && extent.span().endOffset() > piece.extent().startOffset()
+                && extent.span().baseOffset() < piece.extent().endOffset();
         Set<ObjectName> unseen = new LinkedHashSet<>();
-        Map<ObjectName, Set<Long>> lost = new LinkedHashMap<>();
+        Map<ObjectName, List<Extent>> unread = new LinkedHashMap<>();
+        Losses losses = Losses.none();
         return forEachExtent(manifest, extent -> {
                     if (isNeeded.test(extent)) {
                         unseen.add(extent.place().object());
+                        if (isReadBack.test(extent.piece().pieceId())) {
+                            unread.computeIfAbsent(extent.place().object(), _ -> new ArrayList<>())
+                                    .add(extent);
+                        }
                     }
                 })
                 .thenCompose(_ -> removePresent(unseen, this::holderOf))
@@ -82,11 +111,37 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                         ? completedFuture(null)
                         : forEachExtent(manifest, extent -> {
                             if (unseen.contains(extent.place().object()) && isNeeded.test(extent)) {
-                                lost.computeIfAbsent(extent.place().object(), _ -> new TreeSet<>())
-                                        .add(Topic.numberOf(extent.piece().pieceId()));
+                                losses.add(
+                                        extent, isReadBack.test(extent.piece().pieceId()));
                             }
                         }))
-                .thenApply(_ -> lost);
+                .thenCompose(_ -> {
+                    unread.keySet().removeAll(unseen);
+                    CompletableFuture<Void> done = completedFuture(null);
+                    for (List<Extent> extents : unread.values()) {
+                        done = done.thenCompose(_ -> findDamage(extents, losses));
+                    }
+                    return done;
+                })
+                .thenApply(_ -> losses);
+    }
+
+    /** Among some extents of one object, which other partitions' may lie between. */
+    private CompletableFuture<Void> findDamage(List<Extent> extents, Losses losses) {
+        return new ReadBack(service, holderOf(extents.getFirst().place().object()))
+                .extents(extents)
+                .exceptionallyCompose(failure -> {
+                    if (!Failures.isLoss(failure)) {
+                        return failedFuture(failure);
+                    }
+                    if (extents.size() == 1) {
+                        losses.add(extents.getFirst(), true);
+                        return completedFuture(null);
+                    }
+                    int half = extents.size() / 2;
+                    return findDamage(extents.subList(0, half), losses)
+                            .thenCompose(_ -> findDamage(extents.subList(half, extents.size()), losses));
+                });
     }
 
     /** A listing may leave some out, so those are asked for by name. */

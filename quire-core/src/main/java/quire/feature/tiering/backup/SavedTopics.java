@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.model.PieceIds;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 
@@ -62,6 +63,14 @@ final class SavedTopics {
     @Nullable
     Kept atLast(long number) {
         return latest.get(number);
+    }
+
+    /** Whether the piece is of a table or a groups' shard, or is a cleaned copy. Any thread may ask. */
+    boolean holdsState(long pieceId) {
+        return atLast(Topic.numberOf(pieceId)) instanceof Kept kept
+                && (PieceIds.isCopy(pieceId)
+                        || kept.compacts()
+                        || kept.topic().name().equals(Topic.GROUPS));
     }
 
     /** The numbers of those that an earlier backup has, and the newest lacks. */

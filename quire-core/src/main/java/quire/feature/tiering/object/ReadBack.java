@@ -8,11 +8,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.feature.tiering.bucket.BucketService;
+import quire.spi.Bucket;
 
 /** Shows that the bucket gives back what was written. It has one GET under way at a time, and keeps nothing. */
-public record ReadBack(BucketService service) {
+public record ReadBack(BucketService service, Bucket bucket) {
     private static final int MAX_BLOCKS_PER_GET = 4;
     private static final int LEAST_GETS_PER_OBJECT = 4;
+
+    /** From the cluster's own prefix, and those that it was restored from. */
+    public ReadBack(BucketService service) {
+        this(service, service.bucket());
+    }
 
     private int getBytes() {
         int blockBytes = service.settings().blockBytes();
@@ -25,8 +31,8 @@ public record ReadBack(BucketService service) {
         CompletableFuture<Void> done = completedFuture(null);
         for (int position = 0; position < object.sizeBytes(); position += getBytes()) {
             var range = new Place(object.name(), position, Math.min(getBytes(), object.sizeBytes() - position));
-            done = done.thenCompose(_ -> service.checked(
-                    () -> range.download(service.bucket()).thenAccept(read -> compare(object, range, read))));
+            done = done.thenCompose(_ ->
+                    service.checked(() -> range.download(bucket).thenAccept(read -> compare(object, range, read))));
         }
         return done;
     }
@@ -63,7 +69,7 @@ public record ReadBack(BucketService service) {
     }
 
     private ObjectReader reader() {
-        return new ObjectReader(service.bucket());
+        return new ObjectReader(bucket);
     }
 
     private List<List<Extent>> inGets(List<Extent> extents) {
