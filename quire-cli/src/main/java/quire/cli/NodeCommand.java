@@ -1,5 +1,7 @@
 package quire.cli;
 
+import quire.storage.disk.FailedReadException;
+import java.time.Duration;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.io.IOException;
@@ -44,6 +46,8 @@ import quire.node.disk.DataFolder;
                   quire node --id 1 --data /var/lib/quire --host a.example.com --port 9092 --set auth=none \\
                     --controllers 1@a.example.com:9092,2@b.example.com:9092,3@c.example.com:9092""")
 final class NodeCommand implements Callable<Integer> {
+    private static final Duration RESTART_PAUSE = Duration.ofSeconds(2);
+
     /** All or none, since the verbs take none of them. */
     static final class Identity {
         @Option(names = "--id", required = true, paramLabel = "N", description = "Unique in the cluster.")
@@ -108,8 +112,16 @@ final class NodeCommand implements Callable<Integer> {
         if (restored) {
             DataFolder.markRestored(config);
         }
-        Node node = Node.start(config);
         var logger = (Logger) LoggerFactory.getLogger("quire");
+        Node node;
+        try {
+            node = Node.start(config);
+        } catch (FailedReadException e) {
+            logger.warn("{}. Check the disk. The node is starting again, in case the error passes", e.getMessage());
+            Thread.sleep(RESTART_PAUSE);
+            startAgain();
+            throw e;
+        }
         node.liveSettings().follow(Settings.LOG_LEVEL, name -> logger.setLevel(Level.toLevel(name, logger.getLevel())));
         StopSignal.onSignal(node::stop);
         String reason = node.awaitFailure();
@@ -118,9 +130,13 @@ final class NodeCommand implements Callable<Integer> {
         }
         if (node.needsOnlyANewStart()) {
             logger.warn("A read error has passed, and nothing is lost. The node is starting again");
-            // Its disk has been marked already.
-            ProcessRestart.without("--restored");
+            startAgain();
         }
         throw new CommandFailure(reason);
+    }
+
+    private static void startAgain() throws IOException {
+        // Its disk has been marked already.
+        ProcessRestart.without("--restored");
     }
 }

@@ -46,8 +46,8 @@ public final class BadSectors {
         }
     }
 
-    /** The subclasses mean that the file is closed or can't be opened, which says nothing about its bytes. */
+    /** Other subclasses mean that the file is closed or can't be opened, which says nothing about its bytes. */
     public static boolean mayExplain(IOException error) {
-        return error.getClass() == IOException.class;
+        return error.getClass() == IOException.class || error instanceof FailedReadException;
     }
 }

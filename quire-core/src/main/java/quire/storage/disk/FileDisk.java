@@ -117,6 +117,8 @@ public final class FileDisk implements Disk {
                 into.position(into.position() + count);
                 at += count;
             }
+        } catch (IOException e) {
+            throw BadSectors.mayExplain(e) ? new FailedReadException(directory.resolve(name), e) : e;
         }
     }
 
@@ -134,7 +136,7 @@ public final class FileDisk implements Disk {
             mapped.load();
             return mapped;
         } catch (InternalError pageFault) {
-            throw new IOException(directory.resolve(name) + " can't be read", pageFault);
+            throw new FailedReadException(directory.resolve(name), pageFault);
         }
     }
 

@@ -1,5 +1,6 @@
 package quire.storage.logstore;
 
+import quire.storage.disk.FailedReadException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,13 @@ final class DeferredRecovery {
                 throw new IOException(unreadable + " could not be read at the start, but now can, and nothing is lost");
             }
             if (isLastTry) {
-                rest.run();
+                try {
+                    rest.run();
+                } catch (FailedReadException e) {
+                    // Recovery had read those bytes, so errors come and go.
+                    hasBecomeReadable = true;
+                    throw e;
+                }
             }
             tasks.onEngine(() -> {
                 isTrying = false;

@@ -1,5 +1,6 @@
 package quire.system.faults;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -19,11 +20,7 @@ class ReadErrorAtStartTest {
         assumeTrue(Equipment.available(false).contains(Equipment.FLUSH_HOOK), Equipment.FLUSH_HOOK.requirement);
         var hook = new FlushHook(dir);
         try (TestCluster cluster = TestCluster.ofNodes(3)) {
-            cluster.placedBy(id -> new Placement(
-                            "127.0.0.1", cluster.sparePort(), dir.resolve(id + "/data"), hook.wrapper(id)))
-                    .start();
-            cluster.createTopic("orders", 1);
-            cluster.quireWithInput("precious\n", "produce", "orders").checked();
+            start(cluster, hook, dir);
             NodeProcess struck = cluster.node(3);
             struck.kill();
             hook.failReads(struck, ".log");
@@ -40,5 +37,37 @@ class ReadErrorAtStartTest {
             assertThat(cluster.quire("consume", "orders", "--until-end").checked())
                     .contains("precious");
         }
+    }
+
+    /** Without a checkpoint the store can't open at all, not even to wait. Nor can it when only some of its reads fail. */
+    @Test
+    void aNodeWhoseStoreCannotOpenGoesOnOnceTheErrorHasPassed(@TempDir Path dir) throws IOException {
+        assumeTrue(Equipment.available(false).contains(Equipment.FLUSH_HOOK), Equipment.FLUSH_HOOK.requirement);
+        var hook = new FlushHook(dir);
+        try (TestCluster cluster = TestCluster.ofNodes(3)) {
+            start(cluster, hook, dir);
+            NodeProcess struck = cluster.node(3);
+            struck.kill();
+            try (var checkpoints = Files.newDirectoryStream(struck.data().resolve("store"), "*.checkpoint")) {
+                for (Path checkpoint : checkpoints) {
+                    Files.delete(checkpoint);
+                }
+            }
+            hook.failReads(struck, ".log");
+            struck.start();
+            Await.until("it names the file", Duration.ofSeconds(60), () -> struck.log().contains(".log can't be read"));
+
+            hook.restore(struck);
+
+            struck.awaitReady();
+            assertThat(cluster.quire("consume", "orders", "--until-end").checked())
+                    .contains("precious");
+        }
+    }
+
+    private static void start(TestCluster cluster, FlushHook hook, Path dir) {
+        cluster.placedBy(id -> new Placement("127.0.0.1", cluster.sparePort(), dir.resolve(id + "/data"), hook.wrapper(id))).start();
+        cluster.createTopic("orders", 1);
+        cluster.quireWithInput("precious\n", "produce", "orders").checked();
     }
 }
