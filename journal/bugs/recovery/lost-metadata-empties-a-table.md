@@ -20,6 +20,10 @@ The first fix did that only in the commit that begins the era, for journals with
 | Nobody holds an earlier journal | That one gets a row too, and goes on empty. |
 | Some journal has forked | They come back all the same. Only a partition whose route is in a forked journal stays there: the fork has its older keys, and what was acknowledged since. |
 
+**A fork that nobody could name.** An independent test of that change restarted all nodes before it accepted the loss. The era names a fork only by its members' incarnations, so it named none, and ten messages in a forgotten journal displaced two hundred.
+The first fix had the same fault. Comparing disks instead would take a node that was merely down for a fork, and set the complete logs aside. So the audit goes by the pieces: a forgotten journal also yields if the route's piece is open, with messages that the later piece doesn't list.
+Reports leave first pieces out, so the audit asks for those that matter. A piece that is merely old is still continued, unless a cleaning or a trim has taken it off the list: it then can't be told from a fork, and is kept.
+
 A row that was given back is known by a loss that is recorded for it, without the epoch that an operator's acceptance leaves. So that needs no new field.
 
 | Other options | Why not |
@@ -33,8 +37,8 @@ A row that was given back is known by a loss that is recorded for it, without th
 **Left.** A journal stays forgotten if all its nodes are down until every known journal has a leader. To those who run, that looks just like a cluster that never had it, which must go on. The nodes set its messages aside when they return.
 Bringing it back then would displace what the partition has acknowledged since.
 
-Until a cluster from 0.2.0 is finalised, the era doesn't record the one before. After a second loss, a node that was away through the first can then bring back a log that was given up, if it is the first to be heard after the era has begun.
+Until a cluster from 0.2.0 is finalised, the audit can't ask for first pieces, so a partition that had never moved yields only to a fork that is named. Nor does the era record the one before. After a second loss, a node that was away through the first can then bring back a log that was given up, if it is the first to be heard after the era has begun.
 
 **Tests.** `ForgottenJournalsTest`, and the cases of `LostRoutesTest` that name forgotten journals.
 
-**Cost.** The cluster keeps more hot journals than its layout asks for, and makes the quiet ones anew. `Lineage.Era` has one more field, from cluster version 2.
+**Cost.** The cluster keeps more hot journals than its layout asks for, and makes the quiet ones anew. `Lineage.Era`, `PieceRepairs` and `PieceReport` each have one more field, from cluster version 2.

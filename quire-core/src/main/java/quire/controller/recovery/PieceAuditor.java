@@ -39,6 +39,7 @@ public final class PieceAuditor {
     private final ClusterState state;
     private final Network network;
     private final Map<Integer, List<HeldPiece>> reports = new TreeMap<>();
+    private final Map<Long, HeldPiece> firstPieces = new HashMap<>();
     private final Map<Integer, Question> unanswered = new HashMap<>();
     private final Queue<Route> routesFound = new ArrayDeque<>();
 
@@ -64,6 +65,7 @@ public final class PieceAuditor {
     public void onReport(PieceReport report) {
         if (isUnderWay() && report.audit() == auditId) {
             reports.put(report.journal(), report.pieces());
+            report.firstPieces().forEach(piece -> firstPieces.put(piece.partitionId(), piece));
             repairs.remove(report.journal());
             unanswered.remove(report.journal());
             hasNews = true;
@@ -95,6 +97,7 @@ public final class PieceAuditor {
         if (auditId != state.audit().id()) {
             auditId = state.audit().id();
             reports.clear();
+            firstPieces.clear();
             unanswered.clear();
             sound.clear();
             repairs.clear();
@@ -131,7 +134,7 @@ public final class PieceAuditor {
     }
 
     private void examine(PendingCommit pending) {
-        RepairPlan plan = new RepairPlan(state, reports.keySet());
+        RepairPlan plan = new RepairPlan(state, reports.keySet(), firstPieces);
         boolean allSound = plan.knowsAllJournals();
         for (var partition : unsoundPartitions().entrySet()) {
             // Each journal drops a deleted topic's pieces by itself.

@@ -29,12 +29,17 @@ final class RepairPlan {
     private final ClusterState state;
     private final Topology topology;
     private final Set<Integer> reported;
+    private final Map<Long, HeldPiece> firstPieces;
     private final boolean routesInDoubt;
     private final Map<Integer, PieceRepairs> repairs = new TreeMap<>();
     private final List<Route> routes = new ArrayList<>();
 
-    /** @param reported the journals whose pieces are known */
-    RepairPlan(ClusterState state, Set<Integer> reported) {
+    /**
+     * @param reported the journals whose pieces are known
+     * @param firstPieces the answers to inquiries, by partition
+     */
+    RepairPlan(ClusterState state, Set<Integer> reported, Map<Long, HeldPiece> firstPieces) {
+        this.firstPieces = firstPieces;
         this.state = state;
         this.topology = state.topology();
         this.reported = reported;
@@ -61,11 +66,17 @@ final class RepairPlan {
         }
         HeldPiece routed = find(pieces, route.journal(), route.piece());
         int firstBeyond = route.piece() + (routed == null ? 0 : 1);
-        if (routesInDoubt
-                && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest
-                && pieces.stream().anyMatch(piece -> piece.number() >= firstBeyond && mayDisplace(piece, route))) {
-            routes.add(routeTo(highest, route));
-            return false;
+        if (routesInDoubt && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest && highest.number() >= firstBeyond) {
+            boolean mayYield = pieces.stream().allMatch(piece -> piece.number() < firstBeyond || isInAForgottenJournal(piece));
+            HeldPiece own = routed != null || route.hasMoved() ? routed : firstPieces.get(route.partitionId());
+            if (mayYield && own == null && !route.hasMoved() && state.versions().allows(2)) {
+                repairsIn(route.journal()).inquiries().add(route.partitionId());
+                return false;
+            }
+            if (!mayYield || !hasForked(route, own, highest)) {
+                routes.add(routeTo(highest, route));
+                return false;
+            }
         }
         boolean awaitsSeals = askAgainForSeals(route, pieces);
         if (routed == null && route.hasMoved()) {
@@ -81,10 +92,21 @@ final class RepairPlan {
         return isWhole && !awaitsSeals && !hasOrphans && knowsAllJournals();
     }
 
-    /** A fork has all that the partition had before it moved, and what was acknowledged since. A forgotten journal yields to that. */
-    private boolean mayDisplace(HeldPiece piece, Route route) {
-        return !state.lineage().era().forkedJournals().contains(route.journal())
-                || !ForgottenJournals.isBroughtBack(topology.journal(piece.journal()), state);
+    private boolean isInAForgottenJournal(HeldPiece piece) {
+        return ForgottenJournals.isBroughtBack(topology.journal(piece.journal()), state);
+    }
+
+    /**
+     * A fork has all that the partition had before it moved, and what was acknowledged since, so a forgotten journal yields to it. The
+     * era names only the forks whose nodes were still running. Any other has messages in an open piece that its successor doesn't list.
+     */
+    private boolean hasForked(Route route, @Nullable HeldPiece routed, HeldPiece successor) {
+        return state.lineage().era().forkedJournals().contains(route.journal())
+                || (routed != null
+                        && !routed.sealed()
+                        && !(routed.extent().isEmpty() && routed.history().isEmpty())
+                        && successor.history().stream()
+                                .noneMatch(listed -> isAt(routed, listed.journal(), listed.number()) && isPartOf(routed.extent(), listed)));
     }
 
     /** A sealed piece is continued where it lies, since that journal is known to work. */

@@ -1,5 +1,6 @@
 package quire.feature.moves;
 
+import quire.model.entry.SealedPiece;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,7 +66,8 @@ final class PieceRepairer {
         // Once this commits, so has all that was in flight, and the report can't be a deposed leader's.
         log.appendControl(new Payload.MetadataSeen(cluster.bookmark())).thenAccept(outcome -> {
             if (outcome == Outcome.OK) {
-                toController.accept(new PieceReport(journal.id(), request.audit(), movedPieces()));
+                List<HeldPiece> firsts = request.repairs().inquiries().stream().map(this::firstPieceOf).toList();
+                toController.accept(new PieceReport(journal.id(), request.audit(), movedPieces(), firsts));
             }
         });
     }
@@ -148,6 +150,14 @@ final class PieceRepairer {
                         || cluster.catalog().routes().get(held.id()) != null)
                 .map(this::describe)
                 .toList();
+    }
+
+    private HeldPiece firstPieceOf(long partitionId) {
+        if (journal.replica().state().partition(PieceIds.of(partitionId, 0)) instanceof Partition held) {
+            return describe(held);
+        }
+        var nothing = new SealedPiece(0, journal.id(), 0, 0, 0, 0, Long.MIN_VALUE, 0, 0);
+        return new HeldPiece(partitionId, nothing, 0, false, List.of());
     }
 
     private HeldPiece describe(Partition held) {

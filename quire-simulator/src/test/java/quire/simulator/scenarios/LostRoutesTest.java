@@ -201,6 +201,50 @@ class LostRoutesTest extends LossStory {
                 .anyMatch(file -> file.startsWith("given-up-"));
     }
 
+    /** The restart keeps the controller from telling which journals have gone on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aForgottenJournalDoesNotDisplaceAForkThatNobodyCanName(boolean hadMovedBefore) {
+        if (hadMovedBefore) {
+            orders.moveTo(b);
+            orders.moveTo(a);
+        }
+        write("0");
+        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        orders.moveTo(cluster.createJournalOnAddedNodes());
+        write("there");
+        goOnUnawares.run();
+        write("on the fork");
+
+        restartAllAndAcceptTheLoss();
+
+        assertThat(orders.consumeAll()).containsExactly("0", "on the fork");
+    }
+
+    @Test
+    void aForgottenJournalContinuesAPieceThatIsMerelyOld() {
+        write("0");
+        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        orders.moveTo(cluster.createJournalOnAddedNodes());
+        write("there");
+        goOnUnawares.run();
+
+        restartAllAndAcceptTheLoss();
+
+        assertThat(orders.consumeAll()).containsExactly("0", "there");
+    }
+
+    private void restartAllAndAcceptTheLoss() {
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.forksAtController()).isEmpty();
+        cluster.acceptLossAtController();
+        settle();
+    }
+
     @Test
     void aLogThatAnEarlierLossGaveUpDoesNotComeBackAtTheNext() {
         int added = writeInANewJournalAndRollBack(false, journal -> {

@@ -1,5 +1,6 @@
 package quire.feature.moves.protocol;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.ToController;
@@ -65,8 +66,12 @@ public sealed interface MoveMessage extends JournalMessage {
         }
     }
 
-    /** All the pieces of moved partitions that a journal had committed, at some time after this audit began. */
-    record PieceReport(int journal, long audit, List<HeldPiece> pieces) implements MoveMessage, ToController {
+    /**
+     * All the pieces of moved partitions that a journal had committed, at some time after this audit began.
+     *
+     * @param firstPieces one for each {@linkplain PieceRepairs#inquiries inquiry}, which is empty if the journal has none
+     */
+    record PieceReport(int journal, long audit, List<HeldPiece> pieces, @Since(2) List<HeldPiece> firstPieces) implements MoveMessage, ToController {
         @Override
         public Lane lane() {
             return Lane.BULK;

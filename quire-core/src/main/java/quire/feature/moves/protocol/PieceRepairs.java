@@ -1,5 +1,6 @@
 package quire.feature.moves.protocol;
 
+import quire.model.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import quire.model.codec.ByteReader;
@@ -17,9 +18,10 @@ import quire.model.metadata.Route;
  * @param orphans pieces that no open piece lists
  * @param relays sealed pieces whose successors are lost
  * @param restarts open the pieces of partitions that have nothing left to continue
+ * @param inquiries the partitions whose first pieces it is to report, though no route says that they have moved
  */
 public record PieceRepairs(
-        List<Hole> holes, List<Unlisting> unlistings, List<Long> orphans, List<Relay> relays, List<Handoff> restarts) {
+        List<Hole> holes, List<Unlisting> unlistings, List<Long> orphans, List<Relay> relays, List<Handoff> restarts, @Since(2) List<Long> inquiries) {
 
     /** The sealed piece with this number hands over to the route's piece, though others came between them. */
     public record Relay(int piece, Route route) {
@@ -35,7 +37,7 @@ public record PieceRepairs(
     /** With lists that can be added to. */
     public static PieceRepairs empty() {
         return new PieceRepairs(
-                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     void write(ByteWriter out) {
@@ -43,7 +45,7 @@ public record PieceRepairs(
                 .structs(unlistings, Unlisting::write)
                 .list(orphans, (id, o) -> o.int64(id))
                 .structs(relays, Relay::write)
-                .structs(restarts, Handoff::write);
+                .structs(restarts, Handoff::write).list(inquiries, (id, o) -> o.int64(id));
     }
 
     static PieceRepairs read(ByteReader in) {
@@ -52,6 +54,6 @@ public record PieceRepairs(
                 in.structs(Unlisting::read),
                 in.list(ByteReader::int64),
                 in.structs(Relay::read),
-                in.structs(Handoff::read));
+                in.structs(Handoff::read), in.list(ByteReader::int64));
     }
 }
