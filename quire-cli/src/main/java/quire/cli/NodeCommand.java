@@ -1,11 +1,10 @@
 package quire.cli;
 
-import quire.storage.disk.FailedReadException;
-import java.time.Duration;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -26,6 +25,7 @@ import quire.node.Node;
 import quire.node.config.NodeConfig;
 import quire.node.config.Settings;
 import quire.node.disk.DataFolder;
+import quire.storage.disk.FailedReadException;
 
 @Command(
         name = "node",

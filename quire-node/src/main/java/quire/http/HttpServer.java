@@ -75,6 +75,10 @@ public final class HttpServer implements AutoCloseable {
         caller.closeFuture().addListener(_ -> known.remove(caller));
     }
 
+    int portNumber() {
+        return port.number();
+    }
+
     @Override
     public void close() {
         port.close();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.Set;
@@ -36,12 +35,8 @@ class LateReplyTest {
         Logger netty = Logger.getLogger("io.netty.util.concurrent.DefaultPromise.rejectedExecution");
         List<String> logged = new CopyOnWriteArrayList<>();
         netty.setFilter(line -> logged.add(line.getMessage()));
-        int port;
-        try (var free = new ServerSocket(0)) {
-            port = free.getLocalPort();
-        }
-        try (var _ = new HttpServer("127.0.0.1", port, List.of(), Set.of(), slowNode);
-                var caller = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        try (var server = new HttpServer("127.0.0.1", 0, List.of(), Set.of(), slowNode);
+                var caller = new Socket(InetAddress.getLoopbackAddress(), server.portNumber())) {
             caller.getOutputStream()
                     .write("GET /api/node/holdings HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
             worker.get();

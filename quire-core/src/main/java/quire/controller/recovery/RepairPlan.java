@@ -66,8 +66,11 @@ final class RepairPlan {
         }
         HeldPiece routed = find(pieces, route.journal(), route.piece());
         int firstBeyond = route.piece() + (routed == null ? 0 : 1);
-        if (routesInDoubt && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest && highest.number() >= firstBeyond) {
-            boolean mayYield = pieces.stream().allMatch(piece -> piece.number() < firstBeyond || isInAForgottenJournal(piece));
+        if (routesInDoubt
+                && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest
+                && highest.number() >= firstBeyond) {
+            boolean mayYield =
+                    pieces.stream().allMatch(piece -> piece.number() < firstBeyond || isInAForgottenJournal(piece));
             HeldPiece own = routed != null || route.hasMoved() ? routed : firstPieces.get(route.partitionId());
             if (mayYield && own == null && !route.hasMoved() && state.versions().allows(2)) {
                 repairsIn(route.journal()).inquiries().add(route.partitionId());
@@ -106,7 +109,8 @@ final class RepairPlan {
                         && !routed.sealed()
                         && !(routed.extent().isEmpty() && routed.history().isEmpty())
                         && successor.history().stream()
-                                .noneMatch(listed -> isAt(routed, listed.journal(), listed.number()) && isPartOf(routed.extent(), listed)));
+                                .noneMatch(listed -> isAt(routed, listed.journal(), listed.number())
+                                        && isPartOf(routed.extent(), listed)));
     }
 
     /** A sealed piece is continued where it lies, since that journal is known to work. */

@@ -1,6 +1,5 @@
 package quire.feature.moves;
 
-import quire.model.entry.SealedPiece;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,6 +16,7 @@ import quire.model.Piece;
 import quire.model.PieceIds;
 import quire.model.entry.Handoff;
 import quire.model.entry.Payload;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -66,7 +66,9 @@ final class PieceRepairer {
         // Once this commits, so has all that was in flight, and the report can't be a deposed leader's.
         log.appendControl(new Payload.MetadataSeen(cluster.bookmark())).thenAccept(outcome -> {
             if (outcome == Outcome.OK) {
-                List<HeldPiece> firsts = request.repairs().inquiries().stream().map(this::firstPieceOf).toList();
+                List<HeldPiece> firsts = request.repairs().inquiries().stream()
+                        .map(this::firstPieceOf)
+                        .toList();
                 toController.accept(new PieceReport(journal.id(), request.audit(), movedPieces(), firsts));
             }
         });

@@ -1,10 +1,10 @@
 package quire.storage.logstore;
 
-import quire.storage.disk.FailedReadException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.storage.checkpoint.UnreadableFiles;
+import quire.storage.disk.FailedReadException;
 import quire.storage.runtime.TaskRunner;
 
 /**

@@ -1,10 +1,10 @@
 package quire.system.faults;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,10 @@ class ReadErrorAtStartTest {
             }
             hook.failReads(struck, ".log");
             struck.start();
-            Await.until("it names the file", Duration.ofSeconds(60), () -> struck.log().contains(".log can't be read"));
+            Await.until(
+                    "it names the file",
+                    Duration.ofSeconds(60),
+                    () -> struck.log().contains(".log can't be read"));
 
             hook.restore(struck);
 
@@ -66,7 +69,9 @@ class ReadErrorAtStartTest {
     }
 
     private static void start(TestCluster cluster, FlushHook hook, Path dir) {
-        cluster.placedBy(id -> new Placement("127.0.0.1", cluster.sparePort(), dir.resolve(id + "/data"), hook.wrapper(id))).start();
+        cluster.placedBy(id ->
+                        new Placement("127.0.0.1", cluster.sparePort(), dir.resolve(id + "/data"), hook.wrapper(id)))
+                .start();
         cluster.createTopic("orders", 1);
         cluster.quireWithInput("precious\n", "produce", "orders").checked();
     }

@@ -48,8 +48,12 @@ public final class MoveKinds {
             .add(
                     118,
                     PieceReport.class,
-                    (m, out) -> out.int32(m.journal()).int64(m.audit()).structs(m.pieces(), HeldPiece::write).structs(m.firstPieces(), HeldPiece::write),
-                    in -> new PieceReport(in.int32(), in.int64(), in.structs(HeldPiece::read), in.structs(HeldPiece::read)))
+                    (m, out) -> out.int32(m.journal())
+                            .int64(m.audit())
+                            .structs(m.pieces(), HeldPiece::write)
+                            .structs(m.firstPieces(), HeldPiece::write),
+                    in -> new PieceReport(
+                            in.int32(), in.int64(), in.structs(HeldPiece::read), in.structs(HeldPiece::read)))
             .add(
                     119,
                     CrowdedOut.class,

@@ -1,9 +1,9 @@
 package quire.feature.moves.protocol;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.JournalMessage;
 import quire.model.ToController;
+import quire.model.codec.Since;
 import quire.model.entry.Handoff;
 import quire.model.metadata.Move;
 import quire.model.metadata.Route;
@@ -71,7 +71,11 @@ public sealed interface MoveMessage extends JournalMessage {
      *
      * @param firstPieces one for each {@linkplain PieceRepairs#inquiries inquiry}, which is empty if the journal has none
      */
-    record PieceReport(int journal, long audit, List<HeldPiece> pieces, @Since(2) List<HeldPiece> firstPieces) implements MoveMessage, ToController {
+    record PieceReport(
+            int journal,
+            long audit,
+            List<HeldPiece> pieces,
+            @Since(2) List<HeldPiece> firstPieces) implements MoveMessage, ToController {
         @Override
         public Lane lane() {
             return Lane.BULK;

@@ -1,10 +1,10 @@
 package quire.feature.moves.protocol;
 
-import quire.model.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.entry.Handoff;
 import quire.model.entry.Payload.Hole;
 import quire.model.entry.Payload.Unlisting;
@@ -21,7 +21,12 @@ import quire.model.metadata.Route;
  * @param inquiries the partitions whose first pieces it is to report, though no route says that they have moved
  */
 public record PieceRepairs(
-        List<Hole> holes, List<Unlisting> unlistings, List<Long> orphans, List<Relay> relays, List<Handoff> restarts, @Since(2) List<Long> inquiries) {
+        List<Hole> holes,
+        List<Unlisting> unlistings,
+        List<Long> orphans,
+        List<Relay> relays,
+        List<Handoff> restarts,
+        @Since(2) List<Long> inquiries) {
 
     /** The sealed piece with this number hands over to the route's piece, though others came between them. */
     public record Relay(int piece, Route route) {
@@ -37,7 +42,12 @@ public record PieceRepairs(
     /** With lists that can be added to. */
     public static PieceRepairs empty() {
         return new PieceRepairs(
-                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
     }
 
     void write(ByteWriter out) {
@@ -45,7 +55,8 @@ public record PieceRepairs(
                 .structs(unlistings, Unlisting::write)
                 .list(orphans, (id, o) -> o.int64(id))
                 .structs(relays, Relay::write)
-                .structs(restarts, Handoff::write).list(inquiries, (id, o) -> o.int64(id));
+                .structs(restarts, Handoff::write)
+                .list(inquiries, (id, o) -> o.int64(id));
     }
 
     static PieceRepairs read(ByteReader in) {
@@ -54,6 +65,7 @@ public record PieceRepairs(
                 in.structs(Unlisting::read),
                 in.list(ByteReader::int64),
                 in.structs(Relay::read),
-                in.structs(Handoff::read), in.list(ByteReader::int64));
+                in.structs(Handoff::read),
+                in.list(ByteReader::int64));
     }
 }
