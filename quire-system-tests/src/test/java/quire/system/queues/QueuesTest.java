@@ -152,7 +152,8 @@ class QueuesTest extends TenantWithQueues {
             // If a poll began just as that job arrived, the client goes on fetching until it has another.
             send("bulk", List.of("spare"));
             List<String> jobs = numbered(10_000);
-            send("bulk", jobs);
+            // Writes that trickle in would turn the partition hot, and its move would free the stuck job's lock.
+            sendAsOneBatch("bulk", jobs, "none");
 
             try (var workers = accepting(3, "bulk")) {
                 workers.awaitAll(jobs);
@@ -196,11 +197,7 @@ class QueuesTest extends TenantWithQueues {
         List<String> jobs = numbered(200).stream()
                 .map(name -> name + new BigInteger(6000, random).toString(36))
                 .toList();
-        Map<String, Object> batching = security.settings(login);
-        batching.putAll(Map.of("batch.size", 900_000, "linger.ms", 5000, "compression.type", codec));
-        try (var large = new KafkaProducer<>(batching, new StringSerializer(), new StringSerializer())) {
-            jobs.forEach(job -> large.send(new ProducerRecord<>(mode, job)));
-        }
+        sendAsOneBatch(mode, jobs, codec);
         Map<String, Object> settings = settings(mode);
         settings.putAll(Map.of("share.acquire.mode", mode, "max.poll.records", 7));
 
@@ -394,6 +391,14 @@ class QueuesTest extends TenantWithQueues {
                 .map(value -> producer.send(new ProducerRecord<>(topic, 0, null, value)))
                 .toList()) {
             sent.get();
+        }
+    }
+
+    private void sendAsOneBatch(String topic, List<String> values, String codec) {
+        Map<String, Object> batching = security.settings(login);
+        batching.putAll(Map.of("batch.size", 900_000, "linger.ms", 60_000, "compression.type", codec));
+        try (var large = new KafkaProducer<>(batching, new StringSerializer(), new StringSerializer())) {
+            values.forEach(value -> large.send(new ProducerRecord<>(topic, value)));
         }
     }
 
