@@ -1,5 +1,7 @@
 package quire.simulator;
 
+import quire.model.metadata.Topic;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -93,10 +95,30 @@ final class CompactionWorkload implements Workload {
         return firstJobOf(partition) < partition.history.nextOffset() ? QUEUE_PATIENCE : Duration.ZERO;
     }
 
+    private Stream<QueueState> queuesOf(SimulatedPartition partition) {
+        JournalState state = cluster.bucketWatch().stateAt(partition.leader(), partition.journal());
+        return state.machine(Queues.TYPE).of(partition.route().pieceId()).stream();
+    }
+
+    /** An upgraded leader spares an added partition if the first one has a group that it lacks, or a leader too old to say. */
+    private boolean mayAwaitAGroup(SimulatedPartition partition) {
+        Topic topic = partition.topic();
+        SimulatedPartition first = cluster.partition(topic.partitionId(0));
+        return topic.indexOf(partition.id()) >= topic.firstPartitionCount()
+                && hasUpgradedLeader(partition)
+                && first.isServed()
+                && (!hasUpgradedLeader(first)
+                        || queuesOf(first)
+                                .anyMatch(theirs -> queuesOf(partition).noneMatch(own -> own.group().equals(theirs.group()))));
+    }
+
+    private boolean hasUpgradedLeader(SimulatedPartition partition) {
+        return cluster.consensus.committed().versions().newestOf(partition.leader().id()) > Versions.FIRST;
+    }
+
     /** The first offset that some queue has yet to finish. */
     private long firstJobOf(SimulatedPartition partition) {
-        JournalState state = cluster.bucketWatch().stateAt(partition.leader(), partition.journal());
-        return state.machine(Queues.TYPE).of(partition.route().pieceId()).stream()
+        return queuesOf(partition)
                 .map(QueueState::row)
                 .mapMultiToLong((row, offsets) -> {
                     offsets.accept(row.nextOffset());
@@ -108,11 +130,14 @@ final class CompactionWorkload implements Workload {
     }
 
     /**
-     * That version has no entries with which to clean around a job, or to give its queue up. A pass takes whole batches and whole
+     * That version has no entries with which to clean around a job, or to reserve its queue or give it up. A pass takes whole batches and whole
      * earlier pieces, and doesn't end on an aborted message.
      */
     private long cleanableEndAtFirstVersion(SimulatedPartition partition) {
         PartitionHistory history = partition.history;
+        if (mayAwaitAGroup(partition)) {
+            return 0;
+        }
         long job = firstJobOf(partition);
         if (job >= history.nextOffset()) {
             return history.nextOffset();
