@@ -18,3 +18,6 @@
 
 The finders' 83 scripts for the bugs of 0.2.0 ran at the same commit, once each, and 81 printed OK. One of the others shows [librdkafka's repeats](../bugs/producers/a-refusal-makes-librdkafka-repeat-others.md).
 The last follows 0.2.0's guide to moving from Kafka, and so lacks the step that keeps a group from skipping an idle partition's messages.
+
+Of seeds 10000331 to 10001000 at 9513fd7b, only 10000454 failed. Its upgrade stayed half done, and an added partition wasn't cleaned, since its first partition's leader was too old to name its groups.
+That wait is meant, and the check now expects it, as it does the wait for a group that has no queue there yet.

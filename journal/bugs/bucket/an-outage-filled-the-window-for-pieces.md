@@ -19,4 +19,4 @@ Behind them waited the look-ups in archives of forgotten producers, and reads of
 **Cost.** Reads of evicted earlier pieces can fail, retriably, for a second after an outage, or until a hung GET is given up after 20 s. They also fail while every download takes over 3 s.
 Reads of local earlier pieces can still wait in an outage's first 3 s. Look-ups by time and epoch that need the bucket still keep their places.
 
-**Test.** `MovedPartitionsInABucketOutageTest`. The seed passed with this change alone.
+**Test.** `MovedPartitionsInABucketOutageTest`, whose case of the first 3 s is expected to fail. The seed passed with this change alone.

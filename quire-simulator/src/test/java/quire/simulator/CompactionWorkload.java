@@ -1,18 +1,18 @@
 package quire.simulator;
 
-import quire.model.metadata.Topic;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
+import quire.model.metadata.Topic;
 import quire.model.metadata.Versions;
 import quire.partition.JournalState;
 
@@ -109,11 +109,16 @@ final class CompactionWorkload implements Workload {
                 && first.isServed()
                 && (!hasUpgradedLeader(first)
                         || queuesOf(first)
-                                .anyMatch(theirs -> queuesOf(partition).noneMatch(own -> own.group().equals(theirs.group()))));
+                                .anyMatch(theirs -> queuesOf(partition)
+                                        .noneMatch(own -> own.group().equals(theirs.group()))));
     }
 
     private boolean hasUpgradedLeader(SimulatedPartition partition) {
-        return cluster.consensus.committed().versions().newestOf(partition.leader().id()) > Versions.FIRST;
+        return cluster.consensus
+                        .committed()
+                        .versions()
+                        .newestOf(partition.leader().id())
+                > Versions.FIRST;
     }
 
     /** The first offset that some queue has yet to finish. */

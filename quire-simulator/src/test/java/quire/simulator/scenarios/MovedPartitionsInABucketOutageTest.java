@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.tiering.SimulatedBucket;
 import quire.simulator.Attempt;
 import quire.simulator.Attempt.Content;
@@ -82,6 +83,20 @@ class MovedPartitionsInABucketOutageTest {
         // A GET that hangs is given up after 20 s.
         consumeFor(hangs ? 250 : 30);
         assertThat(clicks.consumeAll()).isEqualTo(evicted);
+    }
+
+    @Test
+    @ExpectedToFail(value = "For 3 s, the bucket may only be slow", withExceptions = AssertionError.class)
+    void anEarlierPieceThatIsStillOnDiskIsReadAtOnceAsAnOutageBegins() {
+        cluster.delayBucket(ofSeconds(60), ofSeconds(60));
+        List<String> local = orders.fill(1);
+        orders.moveTo(target);
+        consumeFor(5);
+
+        var read = orders.readVia(orders.leader(), 0, 1);
+        consumeFor(2);
+
+        assertThat(read).isCompletedWithValue(local);
     }
 
     /** Each consumer asks again once it has had an answer. */
