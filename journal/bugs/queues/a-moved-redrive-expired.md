@@ -5,4 +5,6 @@ An independent test of the operator's tools found it by reading. The manual skip
 
 **Fix.** The coordinator keeps the offsets of any group whose name ends in `-redrive`. Having `group seek` ask for that would have left out Kafka's own tools. It gives a tenant nothing new, since an old OffsetCommit can ask for any retention.
 
+An independent test of this fix found that a real consumer in a group of such a name lost its committed leader epoch at a reload, since the record with a retention time has none. So commits with an epoch are left alone.
+
 **Test.** `GroupTimeTest.aRedrivesPlaceNeverExpiresWhoeverHasMovedIt`.

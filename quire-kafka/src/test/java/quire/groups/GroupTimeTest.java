@@ -112,6 +112,21 @@ class GroupTimeTest {
     }
 
     @Test
+    void aConsumerWhoseGroupIsNamedLikeARedrivesKeepsItsLeaderEpoch() {
+        String group = groups.neighbour("acme", "-redrive");
+        OffsetCommitRequestData commit = commitRequest(TOPIC, 1, 5).setGroupId(group);
+        commit.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(3);
+        groups.commit(commit, 8);
+        groups.failOver();
+
+        var all = new OffsetFetchRequestData().setGroupId(group).setTopics(null);
+        assertThat(groups.<OffsetFetchResponseData>ask(all, 7).topics())
+                .flatMap(topic -> topic.partitions())
+                .map(partition -> partition.committedLeaderEpoch())
+                .containsExactly(3);
+    }
+
+    @Test
     void theLongestRetentionTimeDoesNotWrapAround() {
         groups.commit(commitRequest(TOPIC, 1, 5).setRetentionTimeMs(Long.MAX_VALUE), 2);
         pass(Duration.ofDays(36_500));

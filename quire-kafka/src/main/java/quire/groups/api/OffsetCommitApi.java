@@ -72,6 +72,14 @@ public final class OffsetCommitApi {
                 (context, request) -> commit(context, request, (turn, known) -> turn.commit(context, known)));
     }
 
+    /** Only a consumer's commit has a leader epoch, and the stored form with a retention time has no room for it. */
+    private static boolean isARedrivesPlace(OffsetCommitRequestData request) {
+        return request.groupId().endsWith(REDRIVE_SUFFIX)
+                && request.topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .allMatch(partition -> partition.committedLeaderEpoch() < 0);
+    }
+
     CompletableFuture<OffsetCommitResponseData> commit(
             RequestContext context, OffsetCommitRequestData request, Committer committer) {
         if (coordinator.isOutOfSpace(request.groupId())) {
@@ -79,7 +87,7 @@ public final class OffsetCommitApi {
                     OffsetCommitRequest.getErrorResponse(request, Errors.COORDINATOR_NOT_AVAILABLE));
         }
         request.setRetentionTimeMs(
-                request.groupId().endsWith(REDRIVE_SUFFIX)
+                isARedrivesPlace(request)
                         ? MAX_RETENTION_MILLIS
                         : Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
         if (!RequestLimits.isGroupId(request.groupId())) {
