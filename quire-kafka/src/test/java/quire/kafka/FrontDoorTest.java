@@ -33,7 +33,7 @@ import quire.model.metadata.Topic;
 /** A node behind a front door, whose part these tests play. */
 class FrontDoorTest {
     private static final int OWN_PORT = 19_000 + InMemoryBroker.NODE;
-    private static final FrontDoor TRUSTED = doorAt("127.0.0.1");
+    static final FrontDoor TRUSTED = doorAt("127.0.0.1");
     private static final String CLIENT = "192.0.2.7";
 
     @Test
@@ -213,7 +213,7 @@ class FrontDoorTest {
     }
 
     /** Version 2, for TCP over IPv4. */
-    private static byte[] header(String client, int dialledPort) {
+    static byte[] header(String client, int dialledPort) {
         var header = ByteBuffer.allocate(28).put(HexFormat.of().parseHex("0d0a0d0a000d0a515549540a" + "2111000c"));
         Stream.of(client, "192.0.2.1")
                 .forEach(address -> header.put(InetAddress.ofLiteral(address).getAddress()));

@@ -108,6 +108,16 @@ class HeldFetchTest {
         assertThat(oweTwentySeconds().throttleTimeMs()).isZero();
     }
 
+    /** librdkafka would time out, and lose its turn with its connection. */
+    @Test
+    void aFetchInDebtIsAnsweredAfterItsUsualWait() {
+        oweTwentySeconds();
+
+        FetchResponseData reply = client.call(Requests.fetch(orders, 0).setMaxWaitMs(500), FetchResponseData.class);
+
+        assertThat(Requests.values(reply)).isEmpty();
+    }
+
     /** Sarama sends its heartbeat only once its fetch has been answered. */
     @Test
     void aMembersFetchDoesNotWaitOutADebtThoughNoHeartbeatComesBehindIt() {

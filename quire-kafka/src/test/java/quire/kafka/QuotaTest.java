@@ -528,6 +528,19 @@ class QuotaTest {
     }
 
     @Test
+    void aSearchDoesNotWaitForTheDebtThatConsumersKeepUpWhileTheyTakeTurns() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 1000L));
+        var consumer = new ConnectionAllowance(node.server.accounts());
+        var other = new ConnectionAllowance(node.server.accounts());
+        other.oweForRead(orders, 10_000);
+        TestServer.await("it has its turn", () -> consumer.readRoom(orders) != ConnectionAllowance.OVERDRAWN);
+
+        consumer.oweForRead(orders, 1500);
+
+        assertThat(other.readDebtMillis(orders)).isZero();
+    }
+
+    @Test
     void neitherASearchNorAnInflatedBatchLeavesADebtThatOutlastsClientsTimeouts() {
         node.setQuotas("acme", Map.of(Quota.BYTES_IN, 1000L, Quota.BYTES_OUT, 1000L));
         var allowance = new ConnectionAllowance(node.server.accounts());

@@ -7,6 +7,7 @@ import static quire.kafka.Requests.produce;
 import static quire.kafka.TestServer.await;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
@@ -72,6 +74,10 @@ class WritesInDebtTest {
 
     @Test
     void aClientThatIgnoresItsThrottleTimeIsLetInEarlyOnlySoFar() throws IOException {
+        assertThat(isLeftToWaitBeyondTheLargestAdvance()).isTrue();
+    }
+
+    private static boolean isLeftToWaitBeyondTheLargestAdvance() throws IOException {
         try (var node = new SecureServer();
                 RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
             node.broker.createTopic(ORDERS, 1);
@@ -83,7 +89,7 @@ class WritesInDebtTest {
 
             java.send(produce(ORDERS, 0, batch("waits")).setTimeoutMs(300), PRODUCE_BY_NAME);
 
-            assertThat(java.staysSilentFor(1000)).isTrue();
+            return java.staysSilentFor(1000);
         }
     }
 
@@ -108,17 +114,12 @@ class WritesInDebtTest {
 
     /** Behind a front door, nothing shows that it has timed out. The writes that it sent first would be stored after its retries. */
     @Test
-    void librdkafkaIsSentAwayBeforeItsTimeoutIfItsSocketIsFull() throws IOException {
-        try (var node = new TestServer();
+    void behindADoorLibrdkafkaIsSentAwayBeforeItsTimeoutIfItsSocketIsFull() {
+        try (var node = new TestServer(FrontDoorTest.TRUSTED);
                 var client = new RawClient(node.port)) {
             Topic orders = node.broker.createTopic(ORDERS, 1);
-            limit(node, SCANT);
-            greet(client, "librdkafka");
-            Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
-            byte[] frame =
-                    client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(1500), PRODUCE_BY_NAME);
-            var _ = CompletableFuture.runAsync(
-                    () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
+            client.write(FrontDoorTest.header("192.0.2.7", 19_000 + InMemoryBroker.NODE));
+            fillSocketInDebt(node, client);
 
             assertThat(client.isClosedByServer()).isTrue();
 
@@ -126,6 +127,73 @@ class WritesInDebtTest {
             await("it has gone", () -> node.stats().connections() == 0);
             assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isOne();
         }
+    }
+
+    /** Its hang-up would be seen, and a close costs each of its messages a retry. */
+    @Test
+    void withoutADoorLibrdkafkaIsLeftToWait() throws IOException {
+        try (var node = new TestServer();
+                var client = new RawClient(node.port)) {
+            node.broker.createTopic(ORDERS, 1);
+            fillSocketInDebt(node, client);
+
+            assertThat(client.staysSilentFor(3000)).isTrue();
+        }
+    }
+
+    private static void fillSocketInDebt(TestServer node, RawClient client) {
+        limit(node, SCANT);
+        greet(client, "librdkafka");
+        Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+        byte[] frame = client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(1500), PRODUCE_BY_NAME);
+        var _ = CompletableFuture.runAsync(
+                () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
+    }
+
+    /** kafkajs would send a copy behind it, and Java 2.3 would reverse its batches. */
+    @Test
+    void anOldClientThatDoesNotNameItselfIsLetInEarlyToo() throws IOException {
+        try (var node = new SecureServer();
+                RawClient client = node.connectAs("acme")) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+
+            client.send(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(300), 7);
+
+            assertThat(client.receive(ProduceResponseData.class).throttleTimeMs())
+                    .isGreaterThan(25_000);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing ties a producer's new connection to its old one",
+            withExceptions = AssertionError.class)
+    void aProducerThatWantsNoRepliesKeepsItsOrderThoughItReconnectsWithWritesUnread() {
+        try (var node = new TestServer();
+                var old = new RawClient(node.port);
+                var fresh = new RawClient(node.port);
+                var reader = new RawClient(node.port)) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            byte[] first = old.frame(produce(ORDERS, 0, batch("first")).setAcks((short) 0), PRODUCE_BY_NAME);
+            // The rest stays in the client's own socket, as it does behind a write that waits for a debt.
+            old.write(Arrays.copyOf(first, 20));
+
+            fresh.send(produce(ORDERS, 0, batch("second")).setAcks((short) 0), PRODUCE_BY_NAME);
+            await("one is stored", () -> node.broker.storedBytes("acme") > 0);
+            old.write(Arrays.copyOfRange(first, 20, first.length));
+            await("both are stored", () -> node.broker.log(orders.partitionId(0)).nextOffset == 2);
+
+            assertThat(Requests.values(reader.call(Requests.fetch(orders, 0), FetchResponseData.class)))
+                    .containsExactly("first", "second");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "An advance is at most 90 seconds' worth", withExceptions = AssertionError.class)
+    void javaIsAnsweredWithinItsTimeoutHoweverMuchItHasInFlight() throws IOException {
+        assertThat(isLeftToWaitBeyondTheLargestAdvance()).isFalse();
     }
 
     /** A batch that inflates far is checked beside the loop. */

@@ -62,13 +62,17 @@ final class HangUpWatch {
     void probeClient(Runnable task) {
         outbox.sendFirstByteAhead();
         long millis = TcpInfo.roundTripMicros(channel)
-                .filter(_ -> client.equals(channel.remoteAddress()))
+                .filter(_ -> !isBehindADoor())
                 .map(micros -> 2 + 2L * micros / 1000)
                 .orElse(Long.MAX_VALUE);
         var _ = loop.after((int) Math.min(millis, LONGEST_ROUND_TRIP_MILLIS), task);
     }
 
     /** A front door passes a hang-up on only behind all that its client has sent, and hides it from {@link #probeClient}. */
+    boolean isBehindADoor() {
+        return !client.equals(channel.remoteAddress());
+    }
+
     boolean mayBeStuckBehindUnreadBytes() {
         return ReceiveBuffer.mayBeFull(channel);
     }

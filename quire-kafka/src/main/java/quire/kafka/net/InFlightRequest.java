@@ -373,7 +373,7 @@ public final class InFlightRequest {
 
     /** The same for a write that has met a debt only now that its topics are known. */
     public void afterDebt(int timeoutMillis, boolean isIdempotent, Runnable task) {
-        var head = new ProduceHead(!outlivesClient, timeoutMillis, isIdempotent);
+        var head = new ProduceHead(version(), !outlivesClient, timeoutMillis, isIdempotent);
         after(() -> connection.throttle.debtMillis(lane.route, head), task);
     }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 
 /** What the first bytes of a Produce request tell, while the rest is left unread. */
-record ProduceHead(boolean wantsReply, int timeoutMillis, boolean isIdempotent) {
+record ProduceHead(short version, boolean wantsReply, int timeoutMillis, boolean isIdempotent) {
     private static final int FIRST_COMPACT_VERSION = 9;
     private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
     private static final int TOPIC_ID_BYTES = 16;
@@ -36,7 +36,7 @@ record ProduceHead(boolean wantsReply, int timeoutMillis, boolean isIdempotent) 
             skipLength(frame, isCompact); // Of its records
             byte[] header = new byte[BatchBytes.HEADER_BYTES];
             frame.get(header);
-            return new ProduceHead(acks != 0, timeoutMillis, new BatchBytes(header).producerId() >= 0);
+            return new ProduceHead(version, acks != 0, timeoutMillis, new BatchBytes(header).producerId() >= 0);
         } catch (RuntimeException _) {
             return null;
         }

@@ -18,7 +18,7 @@ final class Throttle {
     private static final int RECHECK_REPLIES_MILLIS = 50;
 
     /** A heartbeat may be stuck behind a paused request. They are usually 3 s apart, and a session may be as short as 6 s. */
-    private static final int MEMBERS_PAUSE_MILLIS = 2000;
+    static final int MEMBERS_PAUSE_MILLIS = 2000;
 
     /** Heartbeats that come closer together than this wait like a member's other requests. */
     private static final int HEARTBEAT_GAP_MILLIS = 1000;
@@ -26,11 +26,16 @@ final class Throttle {
     /** A client is no likelier to give up in a shorter wait than during a commit. */
     private static final int NOTICEABLE_WAIT_MILLIS = 10;
 
-    /** A write waits for a third of its timeout. The rest is for its commit, and for those behind it. */
-    private static final int TIMEOUT_PARTS = 3;
-
-    /** The most of a timeout that is kept for a commit. */
+    /** What is kept of a write's timeout for its commit, and for those behind it: a third, up to so much. */
     private static final int COMMIT_MILLIS = 5000;
+
+    /** Its writes carry its {@code request.timeout.ms}, but it gives them up only after its {@code socket.timeout.ms}. */
+    private static final int LIBRDKAFKA_REQUEST_MILLIS = 30_000;
+
+    private static final int LIBRDKAFKA_SOCKET_MILLIS = 60_000;
+
+    /** kafkajs, Java before 2.4 and older Saramas, which don't name their software, write in this version at most. */
+    private static final int LAST_UNNAMED_VERSION = 7;
 
     final QueueAge age = new QueueAge();
 
@@ -51,7 +56,12 @@ final class Throttle {
 
     /** Returns true if the lane is paused, or the tenant is over a quota or has too many replies unread. */
     boolean holds(ApiChannel lane) {
-        if (connection.isConnected() && (isLeaving || isTooLate(lane.route))) {
+        // Strangers have one share between them, and must not be able to stop each other's logins.
+        boolean repliesPileUp =
+                allowance.isTenants() && connection.share().replies().isFull();
+        int pauseMillis = lane.pauseMillisLeft(connection.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
+        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, debtMillis(lane.route, null));
+        if (connection.isConnected() && (isLeaving || isTooLate(lane.route, waitMillis > 0))) {
             isLeaving = true;
             lane.wasLeftUnread = true;
             // A batch that is stored must be answered, or it would be sent again.
@@ -60,11 +70,6 @@ final class Throttle {
             }
             return true;
         }
-        // Strangers have one share between them, and must not be able to stop each other's logins.
-        boolean repliesPileUp =
-                allowance.isTenants() && connection.share().replies().isFull();
-        int pauseMillis = lane.pauseMillisLeft(connection.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
-        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, debtMillis(lane.route, null));
         if (waitMillis > 0) {
             connection.loop.alarms().set(alarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
             lane.wasLeftUnread |= waitMillis >= NOTICEABLE_WAIT_MILLIS;
@@ -93,28 +98,42 @@ final class Throttle {
     }
 
     /**
-     * Whether the next write's client may time out before it has an answer, and hang up unseen. librdkafka ignores throttle times,
-     * so it can't be given advances. But if it is sent away first, it goes on from its oldest unanswered message.
+     * Whether the next write's client may time out before it has an answer, and hang up unseen. It is then sent away first, or
+     * what it had sent would be stored as well as its retries. librdkafka goes on from its oldest unanswered message.
      */
-    private boolean isTooLate(ApiRoute route) {
-        return route.key() == ApiKeys.PRODUCE
-                && age.hasQueue()
-                && RequestContext.isLibrdkafka(connection.software)
-                && ProduceHead.of(inbox.frame()) instanceof ProduceHead write
-                && write.mayBeRepeated()
-                && age.mostMillis()
-                        > write.timeoutMillis() - Math.min(write.timeoutMillis() / TIMEOUT_PARTS, COMMIT_MILLIS)
+    private boolean isTooLate(ApiRoute route, boolean mustWait) {
+        boolean isLibrdkafka = RequestContext.isLibrdkafka(connection.software);
+        if (route.key() != ApiKeys.PRODUCE
+                || !age.hasQueue()
+                || !connection.hangUps.isBehindADoor()
+                || !(isLibrdkafka || (mustWait && isJava()))
+                || !(ProduceHead.of(inbox.frame()) instanceof ProduceHead write && write.mayBeRepeated())) {
+            return false;
+        }
+        boolean hasDefaults = isLibrdkafka && write.timeoutMillis() == LIBRDKAFKA_REQUEST_MILLIS;
+        int timeoutMillis = hasDefaults ? LIBRDKAFKA_SOCKET_MILLIS : write.timeoutMillis();
+        return age.mostMillis() > timeoutMillis - reserveOf(timeoutMillis)
                 && connection.hangUps.mayBeStuckBehindUnreadBytes();
     }
 
+    private static int reserveOf(int timeoutMillis) {
+        return Math.min(timeoutMillis / 3, COMMIT_MILLIS);
+    }
+
+    private boolean isJava() {
+        return connection.software.equals(RequestContext.JAVA_CLIENT);
+    }
+
     private int cutShort(int millis, ApiRoute route, @Nullable ProduceHead started) {
-        if (route.key() == ApiKeys.PRODUCE && connection.software.equals(RequestContext.JAVA_CLIENT)) {
-            ProduceHead write = started == null ? ProduceHead.of(inbox.frame()) : started;
-            // After a timeout, Java sends its unanswered batches again in reverse, unless they have sequence numbers.
-            if (write != null && write.mayBeRepeated()) {
-                long patience = write.timeoutMillis() / TIMEOUT_PARTS - age.mostMillis();
-                return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
-            }
+        // After a timeout, Java sends its unanswered batches again in reverse, and kafkajs sends copies without hanging
+        // up.
+        // Both keep to their throttle times. librdkafka doesn't, and would use up all advances at once.
+        if (route.key() == ApiKeys.PRODUCE
+                && (started == null ? ProduceHead.of(inbox.frame()) : started) instanceof ProduceHead write
+                && write.mayBeRepeated()
+                && (isJava() || (connection.software.isEmpty() && write.version() <= LAST_UNNAMED_VERSION))) {
+            long patience = write.timeoutMillis() - 2L * reserveOf(write.timeoutMillis()) - age.mostMillis();
+            return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
         }
         if (!connection.servesAMember()) {
             return millis;

@@ -36,8 +36,8 @@ final class DelayedFetch implements Runnable {
     /** A fetch that has nothing else waits this long for the bucket, even if it may not wait for new messages. */
     private static final int BUCKET_WAIT_MILLIS = 500;
 
-    /** Sarama sends its heartbeat only once its fetch has been answered. */
-    private static final int MEMBERS_DEBT_MILLIS = 1000;
+    /** A fetch waits for a debt for its usual wait, or for so long if that is more. Its client's timeout allows for no more. */
+    private static final int DEBT_MILLIS = 1000;
 
     private enum State {
         LOOKING,
@@ -118,14 +118,15 @@ final class DelayedFetch implements Runnable {
             return;
         }
         become(State.IN_DEBT);
-        if (exchange.isFromMember()) {
-            var _ = loop.after(MEMBERS_DEBT_MILLIS, exchange.guarded(() -> {
-                if (state == State.IN_DEBT) {
-                    hurry();
-                }
-            }));
-        }
+        // Sarama sends its heartbeat only once its fetch has been answered.
+        int mostMillis = exchange.isFromMember() ? DEBT_MILLIS : Math.max(DEBT_MILLIS, maxWaitMillis);
+        Runnable cancel = loop.after(mostMillis, exchange.guarded(() -> {
+            if (state == State.IN_DEBT) {
+                hurry();
+            }
+        }));
         exchange.afterDebt(() -> {
+            cancel.run();
             if (state == State.IN_DEBT && !exchange.isAbandoned()) {
                 look();
             } else if (state == State.IN_DEBT) {

@@ -1,0 +1,18 @@
+package quire.kafka.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+    @Test
+    void aPausedHeartbeatStillComesWithinTheShortestSession() {
+        int interval =
+                (int) ConsumerConfig.configDef().defaultValues().get(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG);
+
+        assertThat(interval + Throttle.MEMBERS_PAUSE_MILLIS)
+                .isLessThan(GroupCoordinatorConfig.GROUP_MIN_SESSION_TIMEOUT_MS_DEFAULT);
+    }
+}
