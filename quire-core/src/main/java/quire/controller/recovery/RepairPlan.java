@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.moves.protocol.HeldPiece;
 import quire.feature.moves.protocol.PieceRepairs;
@@ -65,25 +66,33 @@ final class RepairPlan {
             return false;
         }
         HeldPiece routed = find(pieces, route.journal(), route.piece());
-        int firstBeyond = route.piece() + (routed == null ? 0 : 1);
-        if (routesInDoubt
-                && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest
-                && highest.number() >= firstBeyond) {
-            boolean mayYield =
-                    pieces.stream().allMatch(piece -> piece.number() < firstBeyond || isInAForgottenJournal(piece));
-            HeldPiece own = routed != null || route.hasMoved() ? routed : firstPieces.get(route.partitionId());
-            if (mayYield && own == null && !route.hasMoved() && state.versions().allows(2)) {
+        List<HeldPiece> heirs = pieces;
+        if (routesInDoubt && pieces.stream().anyMatch(this::isInAForgottenJournal)) {
+            // Reports leave out the open first piece of a partition whose route says that it has never moved.
+            HeldPiece first = routed != null || route.hasMoved() ? null : firstPieces.get(route.partitionId());
+            boolean isFirstUnknown = routed == null && !route.hasMoved() && first == null;
+            if (isFirstUnknown && state.versions().allows(2)) {
                 repairsIn(route.journal()).inquiries().add(route.partitionId());
                 return false;
             }
-            if (!mayYield || !hasForked(route, own, highest)) {
-                routes.add(routeTo(highest, route));
-                return false;
-            }
+            List<HeldPiece> known = Stream.concat(Stream.ofNullable(first), pieces.stream())
+                    .filter(piece -> !isInAForgottenJournal(piece))
+                    .toList();
+            boolean mustStay =
+                    isFirstUnknown || state.lineage().era().forkedJournals().contains(route.journal());
+            heirs = pieces.stream()
+                    .filter(piece -> !isInAForgottenJournal(piece) || (!mustStay && onlyAddsTo(known, piece)))
+                    .toList();
+        }
+        if (routesInDoubt
+                && highest(heirs, Integer.MAX_VALUE) instanceof HeldPiece highest
+                && highest.number() >= route.piece() + (routed == null ? 0 : 1)) {
+            routes.add(routeTo(highest, route));
+            return false;
         }
         boolean awaitsSeals = askAgainForSeals(route, pieces);
         if (routed == null && route.hasMoved()) {
-            continueAgain(route, pieces);
+            continueAgain(route, pieces, heirs);
             return false;
         }
         if (routed != null && routed.sealed()) {
@@ -100,17 +109,16 @@ final class RepairPlan {
     }
 
     /**
-     * A fork has all that the partition had before it moved, and what was acknowledged since, so a forgotten journal yields to it. The
-     * era names only the forks whose nodes were still running. Any other has messages in an open piece that its successor doesn't list.
+     * A forgotten journal's piece may be of a history that an earlier loss gave up, or that a fork has left. Nothing says which, so it
+     * takes the route only if it lists all that the known journals hold.
      */
-    private boolean hasForked(Route route, @Nullable HeldPiece routed, HeldPiece successor) {
-        return state.lineage().era().forkedJournals().contains(route.journal())
-                || (routed != null
-                        && !routed.sealed()
-                        && !(routed.extent().isEmpty() && routed.history().isEmpty())
-                        && successor.history().stream()
-                                .noneMatch(listed -> isAt(routed, listed.journal(), listed.number())
-                                        && isPartOf(routed.extent(), listed)));
+    private static boolean onlyAddsTo(List<HeldPiece> known, HeldPiece heir) {
+        return known.stream()
+                .filter(held ->
+                        held.sealed() ? !held.extent().isEmpty() : held.extent().endOffset() > 0)
+                .allMatch(held -> heir.history().stream()
+                        .anyMatch(listed ->
+                                isAt(held, listed.journal(), listed.number()) && isPartOf(held.extent(), listed)));
     }
 
     /** A sealed piece is continued where it lies, since that journal is known to work. */
@@ -135,13 +143,13 @@ final class RepairPlan {
         return !unsealed.isEmpty();
     }
 
-    private void continueAgain(Route route, List<HeldPiece> pieces) {
+    private void continueAgain(Route route, List<HeldPiece> pieces, List<HeldPiece> heirs) {
         if (find(pieces, route.from(), route.piece() - 1) != null) {
             // The two journals do this by themselves, as in any move.
             repairsIn(route.journal());
         } else if (knowsAllJournals()) {
             PieceRepairs inTarget = repairsIn(route.journal());
-            HeldPiece survivor = highest(pieces, route.piece());
+            HeldPiece survivor = highest(heirs, route.piece());
             if (survivor != null) {
                 repairsIn(survivor.journal()).relays().add(new PieceRepairs.Relay(survivor.number(), route));
             } else {

@@ -267,6 +267,30 @@ class LostRoutesTest extends LossStory {
         assertThat(orders.consumeAll()).containsExactly("0", "since");
     }
 
+    /** Nothing but hellos tells of the first loss, and the stale piece has the higher number. */
+    @Test
+    void aLogThatAnEarlierLossGaveUpDisplacesNothingWhenTheSameCopyIsUsedAgain() {
+        write("0");
+        Runnable rollBack = cluster.backUpControllers();
+        int added = cluster.createJournalOnAddedNodes();
+        for (int journal : List.of(added, c, added)) {
+            orders.moveTo(journal);
+        }
+        write("given up");
+        cluster.retireNodesOf(added);
+        loseMetadata(rollBack);
+        write("since");
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::loseBookmark);
+
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        cluster.nodes().forEach(SimulatedNode::returnWithItsDisk);
+        settle();
+
+        assertThat(orders.consumeAll()).containsExactly("0", "since");
+    }
+
     private int writeInANewJournalAndRollBack(boolean leavesIt, IntConsumer beforeTheLoss) {
         write("0");
         Runnable rollBack = cluster.backUpControllers();
