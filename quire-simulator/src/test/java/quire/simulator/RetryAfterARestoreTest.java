@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -70,7 +71,9 @@ class RetryAfterARestoreTest {
 
         deliver(orders, 0);
 
-        assertThat(Remains.readAll(orders).values()).map(KeyedRecord::text).endsWith("order 0");
+        assertThat(Remains.readAll(orders).values())
+                .map(KeyedRecord::text)
+                .isEqualTo(isItsGapDeleted ? List.of("order 0") : List.of("later", "order 0"));
     }
 
     @Test

@@ -29,7 +29,7 @@ class LogSearchTest {
     void aFinishedSearchKeepsNoBatchThatItHasRead() {
         var repeat = new ProducedBatch(
                 TOPIC, new Route(0, 0, 0, 0, 0, 0), new BatchBytes(batch()), -1, RetryContext.NONE, _ -> {}, 0);
-        LogSearch search = LogSearch.forOriginal(repeat, 0, CleanerHost.of(unusedFormat(), Runnable::run));
+        LogSearch search = LogSearch.forOriginal(repeat, 0, CleanerHost.of(formatThatOnlyDigests(), Runnable::run));
 
         search.runLeg(journalWithOneBatch(), Runnable::run).join();
         System.gc();
@@ -42,10 +42,11 @@ class LogSearchTest {
         return ByteBuffer.allocate(256 << 10).putInt(57, 1).array();
     }
 
-    private BatchFormat unusedFormat() {
+    private BatchFormat formatThatOnlyDigests() {
         return (BatchFormat) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {BatchFormat.class}, (_, method, _) -> {
-                    throw new AssertionError(method);
+                    assertThat(method.getName()).isEqualTo("fingerprintOfMessages");
+                    return 1L;
                 });
     }
 
