@@ -48,3 +48,18 @@ With `QUIRE_CORES=3`, as on nodes that have their own machines, the difference i
 | CPU for each message, µs | 25.4, 23.2, 23.2 | 23.4, 23.3, 20.9 |
 | Quiet tenants' p99 to the acknowledgement, ms | 29.6, 8.4, 9.3 | 10.6, 8.8, 8.9 |
 | Their p99 to the consumer, ms | 34.0, 9.8, 11.3 | 12.6, 10.2, 10.2 |
+
+## Failover on thirty nodes
+
+Thirty nodes with 150,000 partitions shared that machine, at 80,000 messages a second. There was no front door, so the clients had the advised timeout. The builds alternated, and every message was verified in each run.
+
+```
+bin/failover --trials 1 --zones 3 --rate 80000 --warmup 30 --request-timeout 3 --data /dev/shm \
+  --event kill --event pause -- --hot-retention 15s --ramp 20s
+```
+
+| ms | `4ecd9dfd` | `3d870e1d` |
+|---|---|---|
+| Longest wait of a write after a kill | 553, 344, 487 | 569, 467, 569 |
+| The same after a freeze, which is the clients' timeout | 3,064, 3,047, 3,031 | 3,064, 3,047, 3,031 |
+| From the killed node's start until it is in sync | 16,623, 13,555, 13,385 | 14,182, 14,127, 14,395 |

@@ -30,7 +30,8 @@ Only the quick compiler is better still, but slows a warm node for good, and the
 **Cost.** The cache adds 116 MB, and a second rehearsal to the build. At first every node and command used it, and `quire --version` took 0.75 s instead of 0.6.
 By [the usual method](../../experiments/what-the-fixes-since-0.2.0-cost.md), the cache and the thrifty flags together raised the CPU for a message from 23.6, 26.8 and 27.0 µs to 35.2, 35.1 and 33.7.
 A trial of `-XX:-AOTReplayTraining` showed nothing, since that method's nodes have `QUIRE_CORES=2`, and didn't get the flag. On a slower machine it gave 46.5, 46.2 and 44.6 µs, against 0.2.0's 33.3, 33.9 and 35.5.
-Which of the two costs this wasn't measured, nor whether it passes after the first minute.
+The thresholds are what costs. Alternately, by the same method, the thrifty flags without the cache gave 33.0, 33.2 and 29.0 µs, and the cache with the usual thresholds 25.6, 24.8 and 26.6.
+With the thresholds the compilers were twice as busy during the measurement, so those nodes were still warming up. They stay, since the table shows that they shorten the stall.
 So nodes with over two cores, and commands, keep the class archive.
 Another JDK than the build's ignores the cache, as it did the archive.
 
