@@ -156,6 +156,31 @@ class BackupCopiesTest {
     }
 
     @Test
+    void aTableOnScarceDisksKeepsItsKeysThoughTheirLatestValuesAreInAJournalWhoseBackupsFail() {
+        SimulatedPartition table = table("min.compaction.lag.ms", 3_600_000);
+        int elsewhere = cluster.createPartition("shop.invoices").journal();
+        fill(table, 12);
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.bucket().refuse(key -> key.startsWith("backup/") && key.contains("/" + orders.journal() + "/"));
+        for (int i = 0; i < 72; i++) {
+            table.produce("key" + i % 12 + "=" + "x".repeat(150_000)).awaitAcknowledged();
+        }
+        table.moveTo(elsewhere);
+        table.produce("away=1").awaitAcknowledged();
+        cluster.nodes().forEach(node -> node.fillDisk(1_200_000));
+        cluster.runFor(ofMillis(1000));
+
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                table.topic().number(),
+                Map.of("min.compaction.lag.ms", "0", "max.compaction.lag.ms", "10"),
+                List.of()));
+        cluster.runFor(ofMillis(5 * PERIOD_MILLIS));
+
+        assertThat(read(restore(), table).stream().map(text -> text.substring(0, text.indexOf('='))))
+                .containsAll(IntStream.range(0, 12).mapToObj(key -> "key" + key).toList());
+    }
+
+    @Test
     void aLateTableKeepsTheKeysThatItsFirstCleaningHasTakenFromAnEarlierPiece() {
         SimulatedPartition table = cluster.createPartition("bank.table");
         int home = table.journal();

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.feature.queues.QueueAttendance;
+import quire.feature.tiering.backup.BackupPart;
 import quire.model.Headroom;
 import quire.model.Outcome;
 import quire.model.PieceIds;
@@ -208,12 +209,22 @@ final class CleaningPass {
                         plannedBytes = allowed;
                         return WatchedFuture.completedFuture(whole);
                     }
+                    if (isBackedUpApartBeyond(plan.endOffset())) {
+                        return WatchedFuture.completedFuture(whole);
+                    }
                     KeyScan part = scanUpTo(plan.endOffset());
                     return scanKeys(part).thenApply(_ -> {
                         plannedBytes = part.endOffset() > before.dirtyOffset() ? allowed : 0;
                         return plannedBytes > 0 ? part : whole;
                     });
                 });
+    }
+
+    /** Another journal's backup may be older than the copy's. A restore would then have neither a key's removed value nor its successor. */
+    private boolean isBackedUpApartBeyond(long offset) {
+        return node.part(journal.id(), BackupPart.class) != null
+                && before.piece().history().stream()
+                        .anyMatch(row -> row.journal() != journal.id() && row.endOffset() > offset);
     }
 
     private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
