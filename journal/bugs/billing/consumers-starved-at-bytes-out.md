@@ -16,6 +16,13 @@ So light consumers go first, equal ones take turns, and the largest overdraft is
 | By the wait alone | A light consumer would wait for every heavy one in turn |
 | Waking them just before the debt is paid | Two consumers that take turns never let it get that low |
 
-**Cost.** While consumers compete, their tenant stays at least 3 s in debt, which its searches by time wait for.
+With only one batch in each turn, light consumers still fell behind, so a turn is at least a tenth of a second's worth. They then waited 12 to 17 s.
 
-**Test.** `QuotaTest.consumersThatWerePassedOver…`.
+**A test of the fix** found two harms. While consumers compete, their tenant stays at least 3 s in debt, which is all of the timeout that the manual advises.
+
+| harm | change |
+|---|---|
+| librdkafka's fetches timed out, and it presumably lost its place with its connection | A fetch in debt is answered empty after its usual wait |
+| Searches by time always timed out | While consumers take turns, a search doesn't wait for the debt at which they read |
+
+**Tests.** `QuotaTest.consumersThatWerePassedOver…`, `.aSearchDoesNotWaitForTheDebt…` and `HeldFetchTest.aFetchInDebtIsAnsweredAfterItsUsualWait`.

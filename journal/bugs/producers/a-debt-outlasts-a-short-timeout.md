@@ -5,8 +5,8 @@
 
 | how it showed, with no fault | cause | fix |
 |---|---|---|
-| At `bytes-in=30000` and a timeout of 3 s, four of four Java producers without idempotence had acknowledged messages out of order | After a timeout, Java queues its unanswered batches again in reverse. So it must not time out | After a third of its timeout, its writes are let in as an **advance**, and its throttle time covers the whole debt |
-| Behind the door, librdkafka sent 18,000 messages, and 43,352 were stored | The door answers [the probe](a-debt-hid-a-hang-up.md) itself, and passes a hang-up on only behind the dead client's megabytes | If its socket is full, the node closes the connection before the client can time out |
+| At `bytes-in=30000` and a timeout of 3 s, four of four Java producers without idempotence had acknowledged messages out of order | After a timeout, Java queues its unanswered batches again in reverse. So it must not time out | Before its timeout, its writes are let in as an **advance**, and its throttle time covers the whole debt |
+| Behind the door, librdkafka sent 18,000 messages, and 43,352 were stored | The door answers [the probe](a-debt-hid-a-hang-up.md) itself, and passes a hang-up on only behind the dead client's megabytes | If its socket is full and it came through a door, the node closes the connection before the client can time out |
 | Producers with `acks=0` that closed had 5,859 of 9,000 messages stored | What a departed client left was dropped if it met a debt | It waits, within the limit that such leftovers already had when they waited for memory |
 
 **The age of an unread request** isn't known. `QueueAge` takes it to be as old as the run of waits that it is in. That run ends when the client is seen to have nothing outstanding, and moves on with every 32 MiB read.
@@ -21,10 +21,23 @@ take turns would keep the debt from ever reaching zero. Those writers pay double
 | Advances for librdkafka | It ignores throttle times, and would use them up at once |
 | Closing whether or not the socket is full | A hang-up isn't hidden then, and steady producers would be disconnected for nothing |
 
-**Cost.** A tenant can be ahead of its rate by the advance. A librdkafka producer without idempotence that keeps a full socket at its quota reconnects every 25 s, or every 2 s with a timeout of 3 s. That uses one of its retries.
+**A test of the fix** found these.
+
+| how it showed | change |
+|---|---|
+| **New:** librdkafka with `retries=0` had half of a burst fail. We closed direct connections too, and went by its 30 s, though it waits 60 | Only behind a door, and by 60 s if its timeout is the default |
+| kafkajs stored messages up to four times. It doesn't hang up at its timeout, but sends a copy behind the original | It gets advances too. Its real timeout is in no request, so it waits only a second |
+| Java 2.3 was still reordered, since it doesn't name itself | The same |
+| Beyond the largest advance, Java was repeated behind the door | It is sent away there, like librdkafka |
+
+**Cost.** A tenant can be ahead of its rate by the advance: one stored 2.4 times its quota in its first 90 s. Behind a door, a librdkafka producer without idempotence that keeps a full socket at its quota
+reconnects every 55 s, or every 2 s with a timeout of 3 s. With few `retries` its messages then fail, where they might have been stored once, or several times. With a timeout of 1 s, it has lost its turns to other producers until its messages expired.
 
 **Left.**
-- Java is still reordered if a tenant's producers have more in flight to one node than the largest advance: 90 s of its rate there, or 128 MiB.
-- The node knows only `request.timeout.ms`. A librdkafka whose `socket.timeout.ms` is shorter, or another client that fills its socket, can still repeat messages behind the door.
+- The rate and the order can't both be kept: what a producer has in flight must be stored before it times out. Newer Java clients seem to add throttle times to the timeouts of their unanswered requests, so one request in advance might do for five. That wasn't built.
+- Java is still reordered, and kafkajs repeated, if a tenant's producers have more in flight to one node than the largest advance: 90 s of its rate there, or 128 MiB.
+- A producer with `acks=0` that times out on a full socket reconnects, and overtakes what it left. Its hang-up is stuck behind those bytes, it has no reply to be probed with, and nothing ties the new connection to the old.
+  Holding back the newer of two connections with one address and client id would starve every second producer on a host.
+- Without a door, a librdkafka that gives up between the probe and the reply repeats that batch. Behind one, so does one whose `socket.timeout.ms` is shorter than the node assumes.
 
-**Tests.** `WritesInDebtTest` and `TokenBucketTest`.
+**Tests.** `WritesInDebtTest`, of which three show what is left and are expected to fail, and `TokenBucketTest`.

@@ -21,7 +21,7 @@ So was one on a node that had no heap for its fetch session.
 **Tests.** `HeldFetchTest`, and `QuotaTest.aDebtOfRequestsLetsOne…`. The finder's cases then repeated none of 34 and of 1,849 jobs.
 
 **Second fix.** Sarama's members still rejoined: a lone one twice and four of them 9 times, against 1 and 5 without a quota. We had assumed that its heartbeat comes behind its fetch. As we recall its code, it sends a request only once the last has been answered, so the node sees none.
-A member's fetch is now answered empty after a second.
+A member's fetch is now answered empty after a second, and the same case had 1 and 5 joins.
 
 A debt of `requests` held up every client's heartbeats, and its throttle time silenced them. Now a heartbeat, and what is ahead of it, is let in as an [advance](../producers/a-debt-outlasts-a-short-timeout.md), once a second.
 A member's other requests are after two seconds. Exempting heartbeats without the advance would let enough members keep the tenant's producers waiting for ever.

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
@@ -32,7 +33,8 @@ import quire.model.metadata.Topic;
 /** A debt may delay writes, but neither reorder nor lose them. */
 class WritesInDebtTest {
     private static final String ORDERS = "acme.orders";
-    private static final Map<Quota, Long> SCANT = Map.of(Quota.BYTES_IN, 4000L);
+    private static final long SCANT_RATE = 4000;
+    private static final Map<Quota, Long> SCANT = Map.of(Quota.BYTES_IN, SCANT_RATE);
     private static final MemoryRecords WORTH_THE_LONGEST_DEBT = batch("x".repeat(100_000));
 
     @Test
@@ -159,7 +161,7 @@ class WritesInDebtTest {
             node.setQuotas("acme", SCANT);
             Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
 
-            client.send(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(300), 7);
+            client.send(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(60_000), 7);
 
             assertThat(client.receive(ProduceResponseData.class).throttleTimeMs())
                     .isGreaterThan(25_000);
@@ -194,6 +196,25 @@ class WritesInDebtTest {
     @ExpectedToFail(value = "An advance is at most 90 seconds' worth", withExceptions = AssertionError.class)
     void javaIsAnsweredWithinItsTimeoutHoweverMuchItHasInFlight() throws IOException {
         assertThat(isLeftToWaitBeyondTheLargestAdvance()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "All that it has in flight is stored in advance", withExceptions = AssertionError.class)
+    void javaWithoutIdempotenceKeepsToItsRateOverAMinute() throws IOException {
+        try (var node = new SecureServer();
+                RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            long began = System.nanoTime();
+
+            for (int i = 0; i < 5; i++) {
+                java.send(produce(ORDERS, 0, batch("x".repeat(70_000))).setTimeoutMs(300), PRODUCE_BY_NAME);
+            }
+            IntStream.range(0, 5).forEach(_ -> Requests.acknowledgement(java));
+
+            long seconds = Math.max(60, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - began));
+            assertThat(node.broker.storedBytes("acme") / seconds).isLessThanOrEqualTo(SCANT_RATE * 11 / 10);
+        }
     }
 
     /** A batch that inflates far is checked beside the loop. */

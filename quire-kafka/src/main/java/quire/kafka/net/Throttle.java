@@ -37,6 +37,9 @@ final class Throttle {
     /** kafkajs, Java before 2.4 and older Saramas, which don't name their software, write in this version at most. */
     private static final int LAST_UNNAMED_VERSION = 7;
 
+    /** kafkajs's writes don't carry its {@code requestTimeout}. This is the shortest that the manual advises. */
+    private static final int UNNAMED_TIMEOUT_MILLIS = 3000;
+
     final QueueAge age = new QueueAge();
 
     private final Connection connection;
@@ -132,7 +135,9 @@ final class Throttle {
                 && (started == null ? ProduceHead.of(inbox.frame()) : started) instanceof ProduceHead write
                 && write.mayBeRepeated()
                 && (isJava() || (connection.software.isEmpty() && write.version() <= LAST_UNNAMED_VERSION))) {
-            long patience = write.timeoutMillis() - 2L * reserveOf(write.timeoutMillis()) - age.mostMillis();
+            int timeoutMillis =
+                    isJava() ? write.timeoutMillis() : Math.min(write.timeoutMillis(), UNNAMED_TIMEOUT_MILLIS);
+            long patience = timeoutMillis - 2L * reserveOf(timeoutMillis) - age.mostMillis();
             return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
         }
         if (!connection.servesAMember()) {
