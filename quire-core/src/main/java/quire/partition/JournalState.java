@@ -347,9 +347,15 @@ public final class JournalState implements JournalView {
     }
 
     private void trimHistory(Payload.HistoryTrim trim, long nowMillis) {
+        // A swap may have replaced the piece since it was measured, and the new copy is then still to be cut.
+        boolean isCurrent = partitions.get(trim.pieceId()) instanceof Partition before
+                && before.piece().history().stream()
+                        .anyMatch(row -> row.number() == trim.remainder().number() && !row.isEmpty());
         changeIfOpen(trim.pieceId(), piece -> piece.trimmedTo(trim.remainder()));
         if (partitions.get(trim.pieceId()) instanceof Partition partition) {
-            partition.onSizeJudged(trim.bytesJudged(), trim.limitJudged());
+            if (isCurrent) {
+                partition.onSizeJudged(trim.bytesJudged(), trim.limitJudged());
+            }
             machines.onTrimmed(trim.pieceId(), nowMillis);
         }
     }
