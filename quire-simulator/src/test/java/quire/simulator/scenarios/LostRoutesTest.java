@@ -273,13 +273,17 @@ class LostRoutesTest extends LossStory {
         write("0");
         Runnable rollBack = cluster.backUpControllers();
         int added = cluster.createJournalOnAddedNodes();
-        for (int journal : List.of(added, c, added)) {
+        cluster.createPartition("other.later");
+        cluster.healAndSettle();
+        for (int journal : List.of(added, added + 1, added)) {
             orders.moveTo(journal);
         }
         write("given up");
         cluster.retireNodesOf(added);
+        cluster.network().leaveOutLogsFrom(added);
         loseMetadata(rollBack);
         write("since");
+        cluster.network().leaveOutLogsFrom(Integer.MAX_VALUE);
         cluster.nodes().forEach(SimulatedNode::kill);
         cluster.nodes().forEach(SimulatedNode::loseBookmark);
 
