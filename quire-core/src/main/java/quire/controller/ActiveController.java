@@ -1,5 +1,6 @@
 package quire.controller;
 
+import quire.controller.recovery.RecoverySteps;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -74,6 +75,7 @@ final class ActiveController {
     private final PieceAuditor auditor;
     private final HistoryGuard history;
     private final CatalogRescue rescue;
+    private final RecoverySteps recovery;
     private final RestoreEditor restore;
     private final NodeRegistrar registrar;
     private final VoterKeeper voters;
@@ -121,6 +123,7 @@ final class ActiveController {
         this.adminRequests = new AdminQueue(state, recentSubjects);
         this.history = new HistoryGuard(state, floors, term);
         this.rescue = new CatalogRescue(state, network);
+        this.recovery = new RecoverySteps(state, quorum, history, rescue);
         this.voters = new VoterKeeper(state, quorum, thread, config.replaceMillis());
         this.restore = new RestoreEditor(state, floors, pool::addExactly);
         this.orders = new OperatorOrders(mover, policy::keepFromHome, elector, history, auditor);
@@ -275,38 +278,15 @@ final class ActiveController {
         if (state.clusterId() == 0) {
             pending.add(new Change.Founded(clusterId));
         }
-        rescue.takeAnswers(history.isEraDue());
-        if (history.isEraDue()) {
-            if (rescue.hasHeard(history.objections())) {
-                // Once the era has begun, no node objects any more, so a successor would never ask for the rest.
-                if (rescue.fitsOneCommit()) {
-                    history.beginEra(pending, rescue.recalled());
-                } else if (!history.hasBegunTenure()) {
-                    pending.add(history.beginTenure());
-                }
-                rescue.amend(pending);
-                commit(pending.changes(), List.of());
-            }
-            return;
+        switch (recovery.next(pending)) {
+            case NONE -> decideAsUsual(pending);
+            case COMMIT -> commit(pending.changes(), List.of());
+            case HALT -> haltUnlessDeposed(history.objections());
+            case WAIT -> {}
         }
-        if (history.awaitsLaterTerm()) {
-            quorum.skipTo(state.lineage().era().term());
-            return;
-        }
-        if (rescue.amendLate(pending)) {
-            if (!history.hasBegunTenure()) {
-                pending.add(history.beginTenure());
-            }
-            commit(pending.changes(), List.of());
-            return;
-        }
-        List<NodeHello> objections = history.objections();
-        if (!objections.isEmpty()) {
-            if (history.haltedFor().isEmpty()) {
-                haltUnlessDeposed(objections);
-            }
-            return;
-        }
+    }
+
+    private void decideAsUsual(PendingCommit pending) {
         decideLiveness(pending);
         voters.record(pending);
         // A follower that has asked to join may be needed if a node has just been lost.

@@ -3,8 +3,9 @@
  *
  * <pre>
  * HistoryGuard    notices that the metadata has gone back, begins a new era, and records each accepted loss
+ * RecoverySteps   orders what the controller does about that, before it decides anything else
  * IdFloors        picks ids, epochs and offsets above all that a lost history can have used
- * CatalogRescue   keeps the revoked logins and longer retentions that only the nodes remember
+ * CatalogRescue   keeps the revoked logins and longer retentions that only the nodes remember, as SaferRows
  * PieceAuditor    brings routes and pieces back into agreement, by a RepairPlan
  * </pre>
  *
