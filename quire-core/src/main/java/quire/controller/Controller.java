@@ -1,5 +1,6 @@
 package quire.controller;
 
+import quire.model.metadata.Address;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class Controller implements Quorum.Listener {
     private long tick;
     private volatile String haltedFor = "";
     private volatile Map<Integer, List<Integer>> forks = Map.of();
+    private volatile Map<Integer, Address> callers = Map.of();
     private volatile ClusterState state = new ClusterState();
     private RecentSubjects recentSubjects = new RecentSubjects(0);
 
@@ -168,6 +170,7 @@ public final class Controller implements Quorum.Listener {
             active.tick();
         }
         forks = active == null ? Map.of() : active.history().forks();
+        callers = active == null || active.history().haltedFor().isEmpty() ? Map.of() : active.history().callers();
         haltedFor = active == null ? "" : active.history().haltedFor();
     }
 
@@ -184,6 +187,11 @@ public final class Controller implements Quorum.Listener {
     /** See {@link quire.controller.recovery.HistoryGuard#forks}. Any thread may call it. */
     public Map<Integer, List<Integer>> forks() {
         return forks;
+    }
+
+    /** The nodes that have called it, while it is halted. Any thread may call it. */
+    public Map<Integer, Address> callers() {
+        return callers;
     }
 
     /** Ends that wait, by giving up what only the nodes knew. */

@@ -109,6 +109,9 @@ public interface NodeView {
     /** While its controller has halted: the journals that have gone on without some replica, and the nodes that they went on with. */
     Map<Integer, List<Integer>> forkedJournals();
 
+    /** Its metadata may not list them, nor any other node know of them. */
+    Map<Integer, Address> callersOfAHaltedController();
+
     /** Whether it leads the journal, and has damaged archives there that no replica has mended. It may wait, so not for the port's thread. */
     boolean giveUpDamagedArchives(int journal);
 

@@ -396,6 +396,11 @@ public final class Node implements NodeView {
     }
 
     @Override
+    public Map<Integer, Address> callersOfAHaltedController() {
+        return voter.callers();
+    }
+
+    @Override
     public boolean acceptControllerLoss(long takeOver) {
         return voter.acceptLoss(takeOver);
     }

@@ -1,5 +1,6 @@
 package quire.node;
 
+import quire.model.metadata.Address;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -154,6 +155,10 @@ final class Voter implements Quorum.Listener {
 
     Map<Integer, List<Integer>> forks() {
         return controller.join().forks();
+    }
+
+    Map<Integer, Address> callers() {
+        return controller.join().callers();
     }
 
     /** See {@link RatisQuorum#acceptLoss}. */

@@ -194,6 +194,11 @@ public final class HistoryGuard {
                                 row -> survivors(row).stream().map(Member::node).toList()));
     }
 
+    /** The nodes that have called, which the state may not list. */
+    public Map<Integer, Address> callers() {
+        return heard.entrySet().stream().collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, caller -> caller.getValue().hello().address()));
+    }
+
     /** Its epochs may then have been used in both histories, so the witnesses' logs can't be compared with the others. */
     private boolean hasGoneOn(JournalRow row) {
         return !witnesses.isEmpty() && row.hasLeader() && survivors(row).size() >= JournalRow.MIN_COPIES;

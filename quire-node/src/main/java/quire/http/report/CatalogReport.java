@@ -1,5 +1,7 @@
 package quire.http.report;
 
+import java.util.HashMap;
+import quire.model.metadata.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import quire.model.metadata.Tenant;
  * The topics and tenants that one node or controller knows, unconfirmed: {@code /api/node/catalog} and {@code
  * /api/controller/catalog}.
  *
- * @param nodes their addresses
+ * @param nodes their addresses, and from a halted controller also those of all who have called it
  * @param journals how many there are; 0 from a node that has only the catalog on its disk
  * @param unused the topic numbers that have never been given out, as far as a controller knows
  * @param forks from a halted controller: the journals in which an accepted loss would keep only some nodes' logs, and those nodes
@@ -56,6 +58,12 @@ public record CatalogReport(
         return new CatalogReport(bookmark, nodes, journals, topics, tenants, unused, found, tenantIds);
     }
 
+    private CatalogReport withCallers(Map<Integer, Address> callers) {
+        Map<Integer, String> all = new HashMap<>(nodes);
+        callers.forEach((id, address) -> all.put(id, address.toString()));
+        return new CatalogReport(bookmark, all, journals, topics, tenants, unused, forks, tenantIds);
+    }
+
     /** @param journal where it is written */
     public record Partition(long id, int journal) {}
 
@@ -86,7 +94,7 @@ public record CatalogReport(
                         state,
                         Stream.concat(state.lineage().skipped().stream(), Stream.of(future))
                                 .toList())
-                .withForks(node.forkedJournals());
+                .withForks(node.forkedJournals()).withCallers(node.callersOfAHaltedController());
     }
 
     private static CatalogReport of(

@@ -81,6 +81,20 @@ class ControllerDiskLossTest {
         assertThat(cluster.quire("consume", "moved", "--until-end").checked()).isEqualTo("1\n2\n3\n4\n");
     }
 
+    /** After a restart of all, only the controller that it has called knows of it. */
+    @Test
+    void thePreviewAsksANodeThatWasAddedSinceTheCopies() throws IOException {
+        writeWhatIsKept();
+        backUpControllers();
+        cluster.addNode();
+        cluster.awaitReady();
+        cluster.killAll();
+
+        restoreControllers();
+
+        Await.until("the preview has asked it", LIMIT, () -> cluster.quire("controller", "accept-loss").err().contains("nodes [1, 2, 3, 4, 5] hold"));
+    }
+
     @Test
     void aCommitInAForgottenPartitionStopsNoGroupCommand() throws IOException {
         commitInAPartitionThatIsForgotten();
