@@ -20,14 +20,17 @@ The first fix did that only in the commit that begins the era, for journals with
 | Nobody holds an earlier journal | That one gets a row too, and goes on empty. |
 | Some journal has forked | They come back all the same. Only a partition whose route is in a forked journal stays there: the fork has its older keys, and what was acknowledged since. |
 
-**A forgotten journal may only add.** An independent test of that change found two ways in which it lost more than it saved:
+**A forgotten journal yields to an open piece.** An independent test of that change found two ways in which it lost more than it saved:
 
 1. All nodes were restarted before the loss was accepted. The era names a fork only by its members' incarnations, so it named none, and ten messages in a forgotten journal displaced two hundred. The first fix had that fault too.
 2. The same copy of the controllers was used for a second loss. Journals that the first had given up came back, and their higher piece displaced all that had been written since.
 
 We first mended the detection of forks, and the second find showed that to be the wrong approach: each tried to tell which history a log is of, and nothing says so reliably. Now the pieces decide (`RepairPlan.onlyAddsTo`).
-A forgotten journal's piece takes the route only if it lists everything that the known journals hold of the partition. Otherwise it is set aside, as if its journal had stayed forgotten.
+A forgotten journal's piece takes the route only if it lists each piece of the partition that is still open in a known journal. Otherwise it is set aside, as if its journal had stayed forgotten.
 Reports leave open first pieces out, so the audit asks for those that matter. A piece that is merely old is still continued, unless a cleaning or a trim has taken it off the list: it then can't be told from a fork, and is kept.
+
+Our first rule was stricter: the piece had to list sealed pieces too, and yielded where the audit couldn't ask. A second independent test showed both to lose messages with every store whole. A piece that is sealed in the middle of a move reports no list,
+and a first piece that was dropped looks like one that wasn't asked for. So it now takes evidence of a conflict to yield.
 
 A row that was given back is known by a loss that is recorded for it, without the epoch that an operator's acceptance leaves. So that needs no new field.
 
@@ -42,7 +45,8 @@ A row that was given back is known by a loss that is recorded for it, without th
 **Left.** A journal stays forgotten if all its nodes are down until every known journal has a leader. To those who run, that looks just like a cluster that never had it, which must go on. The nodes set its messages aside when they return.
 Bringing it back then would displace what the partition has acknowledged since.
 
-Until a cluster from 0.2.0 is finalised, the audit can't ask for first pieces. So a partition that had never moved in the kept metadata, and whose first piece is gone, isn't continued from a forgotten journal: that piece might be open on a fork. That is as in 0.2.0.
+Until a cluster from 0.2.0 is finalised, the audit can't ask for first pieces. A forgotten journal can then still displace a fork that the era doesn't name, if the partition had never moved. And at any version it can displace a fork, or what was written since an earlier loss,
+if that has no open piece in a known journal, as in the middle of a move. What is displaced is set aside.
 
 **Tests.** `ForgottenJournalsTest`, and the cases of `LostRoutesTest` that name forgotten journals.
 

@@ -1,6 +1,5 @@
 package quire.controller;
 
-import quire.controller.recovery.RecoverySteps;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -30,6 +29,7 @@ import quire.controller.recovery.HistoryGuard;
 import quire.controller.recovery.IdFloors;
 import quire.controller.recovery.NodeHello;
 import quire.controller.recovery.PieceAuditor;
+import quire.controller.recovery.RecoverySteps;
 import quire.controller.recovery.RestoreEditor;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.model.Network;

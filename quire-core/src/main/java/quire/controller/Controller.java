@@ -1,6 +1,5 @@
 package quire.controller;
 
-import quire.model.metadata.Address;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import quire.controller.recovery.NodeHello;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.model.ToController;
+import quire.model.metadata.Address;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
@@ -170,7 +170,9 @@ public final class Controller implements Quorum.Listener {
             active.tick();
         }
         forks = active == null ? Map.of() : active.history().forks();
-        callers = active == null || active.history().haltedFor().isEmpty() ? Map.of() : active.history().callers();
+        callers = active == null || active.history().haltedFor().isEmpty()
+                ? Map.of()
+                : active.history().callers();
         haltedFor = active == null ? "" : active.history().haltedFor();
     }
 

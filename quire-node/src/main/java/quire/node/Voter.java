@@ -1,6 +1,5 @@
 package quire.node;
 
-import quire.model.metadata.Address;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import quire.controller.recovery.IdFloors;
 import quire.kafka.ThreadProgress;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
+import quire.model.metadata.Address;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;

@@ -196,7 +196,9 @@ public final class HistoryGuard {
 
     /** The nodes that have called, which the state may not list. */
     public Map<Integer, Address> callers() {
-        return heard.entrySet().stream().collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, caller -> caller.getValue().hello().address()));
+        return heard.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, caller -> caller.getValue().hello().address()));
     }
 
     /** Its epochs may then have been used in both histories, so the witnesses' logs can't be compared with the others. */

@@ -70,16 +70,17 @@ final class RepairPlan {
         if (routesInDoubt && pieces.stream().anyMatch(this::isInAForgottenJournal)) {
             // Reports leave out the open first piece of a partition whose route says that it has never moved.
             HeldPiece first = routed != null || route.hasMoved() ? null : firstPieces.get(route.partitionId());
-            boolean isFirstUnknown = routed == null && !route.hasMoved() && first == null;
-            if (isFirstUnknown && state.versions().allows(2)) {
+            if (routed == null
+                    && !route.hasMoved()
+                    && first == null
+                    && state.versions().allows(2)) {
                 repairsIn(route.journal()).inquiries().add(route.partitionId());
                 return false;
             }
             List<HeldPiece> known = Stream.concat(Stream.ofNullable(first), pieces.stream())
                     .filter(piece -> !isInAForgottenJournal(piece))
                     .toList();
-            boolean mustStay =
-                    isFirstUnknown || state.lineage().era().forkedJournals().contains(route.journal());
+            boolean mustStay = state.lineage().era().forkedJournals().contains(route.journal());
             heirs = pieces.stream()
                     .filter(piece -> !isInAForgottenJournal(piece) || (!mustStay && onlyAddsTo(known, piece)))
                     .toList();
@@ -110,12 +111,11 @@ final class RepairPlan {
 
     /**
      * A forgotten journal's piece may be of a history that an earlier loss gave up, or that a fork has left. Nothing says which, so it
-     * takes the route only if it lists all that the known journals hold.
+     * takes the route only if it lists each piece that is still open in a known journal. A sealed one shows that the partition had left.
      */
     private static boolean onlyAddsTo(List<HeldPiece> known, HeldPiece heir) {
         return known.stream()
-                .filter(held ->
-                        held.sealed() ? !held.extent().isEmpty() : held.extent().endOffset() > 0)
+                .filter(held -> !held.sealed() && held.extent().endOffset() > 0)
                 .allMatch(held -> heir.history().stream()
                         .anyMatch(listed ->
                                 isAt(held, listed.journal(), listed.number()) && isPartOf(held.extent(), listed)));

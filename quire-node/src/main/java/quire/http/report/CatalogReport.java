@@ -1,8 +1,7 @@
 package quire.http.report;
 
-import java.util.HashMap;
-import quire.model.metadata.Address;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import quire.broker.RecalledCatalog;
 import quire.http.ApiException;
 import quire.http.NodeView;
+import quire.model.metadata.Address;
 import quire.model.metadata.CatalogImage;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Lineage;
@@ -94,7 +94,8 @@ public record CatalogReport(
                         state,
                         Stream.concat(state.lineage().skipped().stream(), Stream.of(future))
                                 .toList())
-                .withForks(node.forkedJournals()).withCallers(node.callersOfAHaltedController());
+                .withForks(node.forkedJournals())
+                .withCallers(node.callersOfAHaltedController());
     }
 
     private static CatalogReport of(

@@ -149,6 +149,24 @@ class LostRoutesTest extends LossStory {
     }
 
     @Test
+    void aSealedPieceInAForgottenJournalIsContinued() {
+        write("0");
+        Runnable rollBack = cluster.backUpControllers();
+        orders.moveTo(cluster.createJournalOnAddedNodes());
+        write("there");
+        var handoffs = cluster.network().hold(envelope -> envelope.message() instanceof MoveMessage.Handoffs);
+        orders.routeTo(b);
+        cluster.runUntil(() -> handoffs.size() > 0, ofSeconds(1));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        handoffs.close();
+
+        loseMetadata(rollBack);
+        write("last");
+
+        assertThat(orders.consumeAll()).containsExactly("0", "there", "last");
+    }
+
+    @Test
     void aForgottenJournalComesBackThoughNoNodeHoldsTheOneBeforeIt() {
         write("0");
         Runnable rollBack = cluster.backUpControllers();

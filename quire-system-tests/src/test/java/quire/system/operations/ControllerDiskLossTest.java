@@ -92,7 +92,10 @@ class ControllerDiskLossTest {
 
         restoreControllers();
 
-        Await.until("the preview has asked it", LIMIT, () -> cluster.quire("controller", "accept-loss").err().contains("nodes [1, 2, 3, 4, 5] hold"));
+        Await.until(
+                "the preview has asked it",
+                LIMIT,
+                () -> cluster.quire("controller", "accept-loss").err().contains("nodes [1, 2, 3, 4, 5] hold"));
     }
 
     @Test
