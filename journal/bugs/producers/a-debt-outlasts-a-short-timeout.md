@@ -29,9 +29,10 @@ take turns would keep the debt from ever reaching zero. Those writers pay double
 | kafkajs stored messages up to four times. It doesn't hang up at its timeout, but sends a copy behind the original | It gets advances too. Its real timeout is in no request, so it waits only a second |
 | Java 2.3 was still reordered, since it doesn't name itself | The same |
 | Beyond the largest advance, Java was repeated behind the door | It is sent away there, like librdkafka |
+| **New, in the next test:** Java 1.1 ignores throttle times, took the whole advance, and so silenced its tenant's other producers | Only from version 6 of Produce, with which clients began to throttle themselves. Older ones can still be reordered |
 
 **Cost.** A tenant can be ahead of its rate by the advance: one stored 2.4 times its quota in its first 90 s. Behind a door, a librdkafka producer without idempotence that keeps a full socket at its quota
-reconnects every 55 s, or every 2 s with a timeout of 3 s. With few `retries` its messages then fail, where they might have been stored once, or several times. With a timeout of 1 s, it has lost its turns to other producers until its messages expired.
+reconnects every 55 s, or every 2 s with a timeout of 3 s. With few `retries` its messages then fail: with none, 6,607 of 24,000 that had all been stored once before. With default settings, the old bug stored messages twice in silence, which is worse. With a timeout of 1 s, it has lost its turns to other producers until its messages expired.
 
 **Left.**
 - The rate and the order can't both be kept: what a producer has in flight must be stored before it times out. Newer Java clients seem to add throttle times to the timeouts of their unanswered requests, so one request in advance might do for five. That wasn't built.

@@ -59,7 +59,7 @@ class WritesInDebtTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 8, 9, PRODUCE_BY_NAME})
+    @ValueSource(ints = {6, 8, 9, PRODUCE_BY_NAME})
     void aWriteThatIsLetInEarlyIsOwedOnTopOfTheLongestDebt(int version) throws IOException {
         try (var node = new SecureServer();
                 RawClient other = node.connectAs("acme");
@@ -150,6 +150,20 @@ class WritesInDebtTest {
         byte[] frame = client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(1500), PRODUCE_BY_NAME);
         var _ = CompletableFuture.runAsync(
                 () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
+    }
+
+    @Test
+    void aClientThatIsTooOldToKeepToThrottleTimesIsNotLetInEarly() throws IOException {
+        try (var node = new SecureServer();
+                RawClient client = node.connectAs("acme")) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+
+            client.send(produce(ORDERS, 0, batch("waits")).setTimeoutMs(300), 5);
+
+            assertThat(client.staysSilentFor(1000)).isTrue();
+        }
     }
 
     /** kafkajs would send a copy behind it, and Java 2.3 would reverse its batches. */

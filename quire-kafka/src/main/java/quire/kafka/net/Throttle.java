@@ -37,6 +37,9 @@ final class Throttle {
     /** kafkajs, Java before 2.4 and older Saramas, which don't name their software, write in this version at most. */
     private static final int LAST_UNNAMED_VERSION = 7;
 
+    /** Clients that write in an older version don't keep to throttle times. */
+    private static final int FIRST_SELF_THROTTLING_VERSION = 6;
+
     /** kafkajs's writes don't carry its {@code requestTimeout}. This is the shortest that the manual advises. */
     private static final int UNNAMED_TIMEOUT_MILLIS = 3000;
 
@@ -134,6 +137,7 @@ final class Throttle {
         if (route.key() == ApiKeys.PRODUCE
                 && (started == null ? ProduceHead.of(inbox.frame()) : started) instanceof ProduceHead write
                 && write.mayBeRepeated()
+                && write.version() >= FIRST_SELF_THROTTLING_VERSION
                 && (isJava() || (connection.software.isEmpty() && write.version() <= LAST_UNNAMED_VERSION))) {
             int timeoutMillis =
                     isJava() ? write.timeoutMillis() : Math.min(write.timeoutMillis(), UNNAMED_TIMEOUT_MILLIS);
