@@ -16,4 +16,8 @@ An independent test of the operator's tools filled the disks with a queue's back
 
 **Left.** No letter is written once the reserve is gone too, or beyond those 2 MiB, or at cluster version 1. DeleteRecords frees the space then.
 
+**An attempt** at the 2 MiB is kept as [a patch](a-letter-kept-the-disks-full.patch). It renews them once the disk has really gained more than the letters took. With disks of 500 MB and one job in six rejected,
+the finder's script made room in two of three runs with it, and not in the one run without. Probably the first 2 MiB don't always free a file. That is too little evidence for a change that once let letters take the reserve, so it isn't applied.
+Where the reserve is gone, no fix is possible that keeps the promise of a letter: `DyingMessagesTest.retentionFreesDisksWhoseReserveIsGone…` is expected to fail.
+
 **Tests.** `DyingMessagesTest.letterPassesFullDisks…` and `letterPassesASuspension…`, and `DiskOverdraftTest`.
