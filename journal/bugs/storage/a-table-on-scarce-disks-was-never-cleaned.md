@@ -18,10 +18,11 @@ It has read the later keys by then, so a burst's first nine tenths go for the pr
 The simulator's check of a swap assumed that a message's successor lies within the copy. It now also accepts a later one that is stable, but only after a shortage of space, and in a partition of over 512 KiB.
 The first test failed for a reason of its own: a simulated pass has room for only 28 keys.
 
-**What it broke at first.** A successor beyond the copy's end can lie in an earlier piece, whose journal's backup is older. A restore then had neither value of the key. That was found by reading.
+**What it broke at first.** A successor beyond the copy's end can lie in an earlier piece, whose journal's backup is older. A restore then had neither value of the key. That was found by reading, and by an independent test of the change.
 So in a cluster with a bucket, a pass ends early only after the last piece that is in another journal. Asking that journal whether it has saved the whole piece would allow more, but takes a new message.
 
-**Cost.** On scarce disks a pass reads its partition up to twice more.
+**Cost.** On scarce disks a pass reads its partition up to twice more. Several leaders' passes each plan for the same room, so together they can fill the disks: with three, a quiet tenant got retriable errors for 2 s.
+By reading, without a bucket, an accepted loss in an earlier piece's journal can now take a key whose older value such a pass has removed.
 
 **Left.** A pass copies all survivors before its end. So a table whose oldest values are live, and have no room, still isn't cleaned. Nor is one with over 917,504 keys before the first repeats,
 or one with backups whose surplus lies in another journal.
