@@ -99,7 +99,7 @@ public final class DiskRecovery {
 
     private CheckpointFiles.@Nullable Newest readNewest(Arena arena) throws IOException {
         try {
-            return CheckpointFiles.readNewest(disk, listing, arena);
+            return CheckpointReader.readNewest(disk, listing, arena);
         } catch (IOException e) {
             unreadable.noteCheckpoints(e);
             losses.add(unreadable + " can't be read");
@@ -316,7 +316,7 @@ public final class DiskRecovery {
 
     /** Reads both copies of the checkpoint in full, which recovery itself need not. Returns what is wrong with them. */
     public List<String> verifyCheckpoint() throws IOException {
-        return newest == null ? List.of() : CheckpointFiles.verifyPair(disk, newest.source(), listing);
+        return newest == null ? List.of() : CheckpointReader.verifyPair(disk, newest.source(), listing);
     }
 
     public long replayedBytes() {

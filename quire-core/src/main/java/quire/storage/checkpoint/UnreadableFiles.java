@@ -57,7 +57,7 @@ public final class UnreadableFiles {
         }
         failedReads.add(() -> {
             try (Arena arena = Arena.ofConfined()) {
-                CheckpointFiles.readNewest(disk, listing, arena);
+                CheckpointReader.readNewest(disk, listing, arena);
             }
         });
     }

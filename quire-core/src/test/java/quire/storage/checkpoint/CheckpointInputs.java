@@ -12,7 +12,7 @@ public final class CheckpointInputs {
     private CheckpointInputs() {}
 
     public static ByteBuffer sample(Disk disk) throws IOException {
-        return Objects.requireNonNull(CheckpointFiles.readNewest(disk, disk.list(), Arena.global()))
+        return Objects.requireNonNull(CheckpointReader.readNewest(disk, disk.list(), Arena.global()))
                 .checkpoint()
                 .encode();
     }
