@@ -31,9 +31,6 @@ import quire.storage.replica.ReplicaContents;
  * inspection uses it too; {@link #secure} and its {@link OrphanFiles} make the changes that opening a store needs.
  */
 public final class DiskRecovery {
-    /** Flushed records can follow an END only if the device lost the write that replaced it. */
-    private static final int BYTES_SEARCHED_PAST_END = 32 << 10;
-
     private static final int REWRITE_BYTES = 1 << 20;
 
     private final Disk disk;
@@ -49,14 +46,8 @@ public final class DiskRecovery {
     private final AbandonedLog abandoned;
     private final OrphanFiles orphans;
     private final UnreadableFiles unreadable;
+    private final LogScan.Reach reach;
     private boolean disownedRecords;
-    private long replayedTo;
-
-    /** The disk shows that the log was flushed this far, so a replay that stops short of it has met damage. */
-    private long provenFlushedAddress;
-
-    /** Beyond every segment on the disk. */
-    private long unusedAddress;
 
     /**
      * @param nodeId for a disk that doesn't say whose it is
@@ -83,13 +74,13 @@ public final class DiskRecovery {
             if (!replay.enqueueUncommitted(checkpoint, unreadable)) {
                 losses.add("uncommitted entries from before the last checkpoint are damaged");
             }
-            replayLog();
+            reach = new LogScan(disk, onDisk, files, checkpoint, replay, unreadable, losses).run();
             abandoned = new AbandonedLog(disk, listing, files, replay, checkpoint.logAddress());
             orphans = new OrphanFiles(disk, listing, namesInUse(), !losses.isEmpty());
             replicas = replay.finish();
         }
         for (ReplicaReplay replica : replicas) {
-            disownedRecords |= replica.disownUnapplied(unusedAddress);
+            disownedRecords |= replica.disownUnapplied(reach.unusedAddress());
             if (!losses.isEmpty()) {
                 // Copying afresh is surer than looking for what the loss has taken.
                 replica.tail().contents().abandonIfSuspended();
@@ -175,72 +166,6 @@ public final class DiskRecovery {
         }
     }
 
-    private void replayLog() throws IOException {
-        replayedTo = checkpoint.logAddress();
-        provenFlushedAddress = replayedTo;
-        unusedAddress = replayedTo;
-        for (DataFile segment : onDisk.headMap(DataFile.FIRST_SORTED_ADDRESS).values()) {
-            unusedAddress = Math.max(unusedAddress, segment.end() + 1);
-            // A segment is created only after all before it were flushed.
-            provenFlushedAddress = Math.max(provenFlushedAddress, segment.address());
-            boolean isBeforeCheckpoint = segment.address() < checkpoint.logAddress();
-            if (!isBeforeCheckpoint
-                    || files.holding(checkpoint.logAddress() - 1) instanceof DataFile last
-                            && last.address() == segment.address()) {
-                replaySegment(segment);
-            }
-        }
-        if (provenFlushedAddress > replayedTo) {
-            losses.add("the log is damaged at address " + Long.toHexString(replayedTo) + ", which had been flushed");
-        }
-    }
-
-    private void replaySegment(DataFile segment) throws IOException {
-        long before = replayedTo;
-        long from = Math.max(segment.address(), checkpoint.logAddress());
-        // After an earlier crash, the next segment took over the addresses of this one's torn end.
-        Long next = onDisk.higherKey(segment.address());
-        long to = next == null ? segment.end() : Math.min(segment.end(), next);
-        LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, to);
-        scanner.expectAfterGaps(replay::hasReplica);
-        boolean hasEnded = false;
-        while (next(scanner, segment, hasEnded) instanceof LogRecord record) {
-            provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
-            if (record.kind() == LogRecord.Kind.END) {
-                hasEnded |= record.address() == replayedTo;
-                scanner.searchOnly(BYTES_SEARCHED_PAST_END);
-            } else if (record.address() == replayedTo && record.kind() != LogRecord.Kind.ERASED) {
-                // Only a replay without its checkpoint meets an erased entry, and it can't go past one.
-                replay.apply(record);
-                replayedTo = record.end();
-            }
-        }
-        if (replayedTo > before) {
-            files.add(new DataFile(segment.address(), segment.salt(), replayedTo - segment.address()));
-        }
-    }
-
-    private @Nullable LogRecord next(LogRecordScanner scanner, DataFile segment, boolean hasEnded) throws IOException {
-        try {
-            return scanner.next();
-        } catch (IOException e) {
-            // If only a bare header fits in the rest of the log, that is its END.
-            boolean mayGoOn = segment.end() - replayedTo > LogRecord.HEADER_BYTES
-                    || provenFlushedAddress > replayedTo
-                    || hasLaterSegment(segment);
-            if (!hasEnded && mayGoOn) {
-                unreadable.note(segment, e, scanner::next);
-                losses.add("part of " + segment + " can't be read");
-            }
-            return null;
-        }
-    }
-
-    private boolean hasLaterSegment(DataFile segment) {
-        return !onDisk.subMap(segment.address() + 1, DataFile.FIRST_SORTED_ADDRESS)
-                .isEmpty();
-    }
-
     public Checkpoint checkpoint() {
         return checkpoint;
     }
@@ -320,7 +245,7 @@ public final class DiskRecovery {
     }
 
     public long replayedBytes() {
-        return replayedTo - checkpoint.logAddress();
+        return reach.replayedTo() - checkpoint.logAddress();
     }
 
     long replayedRecords() {
@@ -341,7 +266,7 @@ public final class DiskRecovery {
      * mention what lies beyond, so those addresses are skipped, and a checkpoint bridges the gap.
      */
     public long freshAddress() {
-        return needsCheckpoint() ? unusedAddress : replayedTo;
+        return needsCheckpoint() ? reach.unusedAddress() : reach.replayedTo();
     }
 
     CheckpointFiles.@Nullable Newest newest() {
@@ -358,11 +283,13 @@ public final class DiskRecovery {
      * kernel may be showing them from its cache while taking them for written.
      */
     public void secure() throws IOException {
-        DataFile last = replayedBytes() == 0 ? null : files.holding(replayedTo - 1);
+        DataFile last = replayedBytes() == 0 ? null : files.holding(reach.replayedTo() - 1);
         if (last != null) {
-            for (long at = Math.max(provenFlushedAddress, last.address()); at < replayedTo; at += REWRITE_BYTES) {
+            for (long at = Math.max(reach.provenFlushedAddress(), last.address());
+                    at < reach.replayedTo();
+                    at += REWRITE_BYTES) {
                 long position = at - last.address();
-                int length = (int) Math.min(REWRITE_BYTES, replayedTo - at);
+                int length = (int) Math.min(REWRITE_BYTES, reach.replayedTo() - at);
                 disk.write(last.name(), position, disk.read(last.name(), position, length));
             }
             disk.sync(last.name());
