@@ -4,12 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetGaps;
 import quire.model.PartitionMap;
@@ -20,10 +18,7 @@ import quire.model.codec.ByteWriter;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
 import quire.model.entry.FeaturePayload;
-import quire.model.entry.Handoff;
 import quire.model.entry.Payload;
-import quire.model.entry.SavedPiece;
-import quire.model.entry.SealedPiece;
 import quire.model.entry.Section;
 import quire.model.metadata.MetadataPosition;
 import quire.model.metadata.Route;
@@ -39,6 +34,7 @@ public final class JournalState implements JournalView {
     private final EpochStarts epochStarts = new EpochStarts();
     private final ByteTotals totals = new ByteTotals();
     private final JournalMachines machines;
+    private final PieceChanges changes;
     private long position;
     private int epoch;
     private long timeMillis;
@@ -53,6 +49,7 @@ public final class JournalState implements JournalView {
 
     JournalState(List<StateMachineType<?>> types) {
         machines = new JournalMachines(types);
+        changes = new PieceChanges(this, partitions, totals, machines);
         machines.start(this);
         types.forEach(type -> machines.get(type).reportChangedPieces(this::tellWatchers));
     }
@@ -66,7 +63,7 @@ public final class JournalState implements JournalView {
         watchers.remove(watcher);
     }
 
-    private void noteChange(long pieceId) {
+    void noteChange(long pieceId) {
         changedPartitions.add(pieceId);
         tellWatchers(pieceId);
     }
@@ -222,31 +219,32 @@ public final class JournalState implements JournalView {
         }
         checkIsNext(entry);
         switch (entry.payload()) {
-            case Payload.Trims(var trims) -> trims.forEach(trim -> trim(trim, false, entry.timeMillis()));
-            case Payload.TrimSealed(var trims) -> trims.forEach(trim -> trim(trim, true, entry.timeMillis()));
-            case Payload.Evictions(var evictions) -> evictions.forEach(this::evict);
+            case Payload.Trims(var trims) -> trims.forEach(trim -> changes.trim(trim, false, entry.timeMillis()));
+            case Payload.TrimSealed(var trims) -> trims.forEach(trim -> changes.trim(trim, true, entry.timeMillis()));
+            case Payload.Evictions(var evictions) -> evictions.forEach(changes::evict);
             case Payload.DeletePartitions(var ids) -> {
-                ids.forEach(id -> remove(id, entry.timeMillis()));
+                ids.forEach(id -> changes.remove(id, entry.timeMillis()));
                 ids.forEach(this::noteChange);
             }
             case Payload.OpenPartitions(var ids) -> {
                 ids.forEach(id -> open(id, entry));
                 ids.forEach(this::noteChange);
             }
-            case Payload.SealPieces(var ids) -> ids.forEach(id -> changeIfOpen(id, Piece::withSeal));
-            case Payload.ContinuePieces(var handoffs) -> continuePieces(entry, handoffs);
-            case Payload.RestorePieces(var pieces) -> restorePieces(entry, pieces);
-            case Payload.TrimHistory(var trims) -> trims.forEach(trim -> trimHistory(trim, entry.timeMillis()));
+            case Payload.SealPieces(var ids) -> ids.forEach(id -> changes.changeIfOpen(id, Piece::withSeal));
+            case Payload.ContinuePieces(var handoffs) -> changes.continuePieces(entry, handoffs);
+            case Payload.RestorePieces(var pieces) -> changes.restorePieces(entry, pieces);
+            case Payload.TrimHistory(var trims) -> trims.forEach(trim -> changes.trimHistory(trim, entry.timeMillis()));
             case Payload.UnlistPieces(var unlistings) ->
-                unlistings.forEach(each -> changeIfOpen(each.pieceId(), piece -> piece.unlisted(each.number())));
-            case Payload.RecordHoles(var holes) -> holes.forEach(hole -> recordHole(hole, entry.timeMillis()));
+                unlistings.forEach(
+                        each -> changes.changeIfOpen(each.pieceId(), piece -> piece.unlisted(each.number())));
+            case Payload.RecordHoles(var holes) -> holes.forEach(hole -> changes.recordHole(hole, entry.timeMillis()));
             case Payload.TrimGaps(long pieceId, long start) ->
-                changeIfOpen(pieceId, piece -> piece.withoutGapsBefore(start));
+                changes.changeIfOpen(pieceId, piece -> piece.withoutGapsBefore(start));
             case Payload.OpenCopy open -> {
                 partitions.getOrCreate(open.copyId(), _ -> Partition.openCopy(open, entry.timeMillis()));
                 noteChange(open.copyId());
             }
-            case Payload.SwapInCopies swap -> swapIn(swap, entry.timeMillis());
+            case Payload.SwapInCopies swap -> changes.swapIn(swap, entry.timeMillis());
             case Payload.MetadataSeen(var bookmark) -> metadataSeen = bookmark;
             case Payload.EpochStart start -> machines.setFormat(start.format());
             case Payload.Batch _, FeaturePayload _ -> {}
@@ -291,7 +289,7 @@ public final class JournalState implements JournalView {
     }
 
     /** A replica that replays an entry of the oldest format must agree with one whose converted checkpoint holds it. */
-    private long bornMillis(Entry opening) {
+    long bornMillis(Entry opening) {
         return format() == Payload.EpochStart.OLDEST_FORMAT ? 0 : opening.timeMillis();
     }
 
@@ -311,55 +309,6 @@ public final class JournalState implements JournalView {
         timeMillis = entry.timeMillis();
     }
 
-    private void changeIfOpen(long pieceId, UnaryOperator<Piece> change) {
-        if (partitions.get(pieceId) instanceof Partition partition
-                && !partition.piece().sealed()) {
-            partition.setPiece(change.apply(partition.piece()));
-            noteChange(pieceId);
-        }
-    }
-
-    private void recordHole(Payload.Hole hole, long nowMillis) {
-        if (!(partitions.get(hole.pieceId()) instanceof Partition partition)) {
-            return;
-        }
-        Piece piece = partition.piece();
-        SealedPiece survivor = hole.survivor();
-        if (survivor.number() == piece.number()) {
-            // Even if it is sealed, since it may have yet to hand over its list, which a trim past no gap would empty.
-            partition.setPiece(piece.withGaps(piece.gaps().with(partition.startOffset(), survivor.startOffset())));
-            noteChange(hole.pieceId());
-        } else {
-            changeIfOpen(hole.pieceId(), open -> open.withHoleAround(survivor));
-        }
-        machines.onTrimmed(hole.pieceId(), nowMillis);
-    }
-
-    private void swapIn(Payload.SwapInCopies swap, long nowMillis) {
-        if (partitions.get(swap.pieceId()) instanceof Partition open
-                && CopySwap.copiesOf(swap, open, this) instanceof List<Partition> copies) {
-            CopySwap.list(swap, open, copies);
-            copies.forEach(copy -> noteChange(copy.id()));
-            noteChange(open.id());
-            swap.trims().forEach(trim -> trim(trim, false, nowMillis));
-            machines.onTrimmed(open.id(), nowMillis);
-        }
-    }
-
-    private void trimHistory(Payload.HistoryTrim trim, long nowMillis) {
-        // A swap may have replaced the piece since it was measured, and the new copy is then still to be cut.
-        boolean isCurrent = partitions.get(trim.pieceId()) instanceof Partition before
-                && before.piece().history().stream()
-                        .anyMatch(row -> row.number() == trim.remainder().number() && !row.isEmpty());
-        changeIfOpen(trim.pieceId(), piece -> piece.trimmedTo(trim.remainder()));
-        if (partitions.get(trim.pieceId()) instanceof Partition partition) {
-            if (isCurrent) {
-                partition.onSizeJudged(trim.bytesJudged(), trim.limitJudged());
-            }
-            machines.onTrimmed(trim.pieceId(), nowMillis);
-        }
-    }
-
     /** The rows that {@link Payload.RestorePieces} brings back, by piece. */
     public Map<Long, List<Section>> sectionsForBackup(Set<Long> pieceIds, long nowMillis) {
         return machines.exportPieces(pieceIds, nowMillis, JournalStateMachine::backUpPieces);
@@ -372,70 +321,6 @@ public final class JournalState implements JournalView {
 
     public FeaturePayload entryFromBackup(Section saved) {
         return machines.entryFromBackup(saved);
-    }
-
-    private void restorePieces(Entry entry, List<SavedPiece> pieces) {
-        Map<Long, JournalMachines.Newcomer> added = new LinkedHashMap<>();
-        for (SavedPiece saved : pieces) {
-            if (partitions.get(saved.id()) == null) {
-                added.putIfAbsent(
-                        saved.id(), new JournalMachines.Newcomer(Partition.restoring(saved), saved.sections()));
-            }
-        }
-        admit(entry, added.values());
-    }
-
-    private void continuePieces(Entry entry, List<Handoff> handoffs) {
-        machines.requireKnownSections(handoffs);
-        Map<Long, JournalMachines.Newcomer> added = new LinkedHashMap<>();
-        for (Handoff handoff : handoffs) {
-            Partition piece = Partition.continuing(handoff, entry.timeMillis(), bornMillis(entry));
-            if (partitions.get(piece.id()) != null || added.containsKey(piece.id())) {
-                throw new IllegalStateException("piece %d is here already".formatted(piece.id()));
-            }
-            added.put(piece.id(), new JournalMachines.Newcomer(piece, handoff.sections()));
-        }
-        admit(entry, added.values());
-    }
-
-    /** The rows come first. Other threads read a piece as soon as they find it, and without its rows it has no transactions. */
-    private void admit(Entry entry, Collection<JournalMachines.Newcomer> newcomers) {
-        machines.importPieces(entry, newcomers);
-        for (JournalMachines.Newcomer newcomer : newcomers) {
-            Partition piece = newcomer.piece();
-            partitions.put(piece.id(), piece);
-            totals.add(piece);
-            noteChange(piece.id());
-        }
-    }
-
-    private void trim(Payload.Trim trim, boolean ofSealedPiece, long nowMillis) {
-        Partition partition = partitions.get(trim.partitionId());
-        if (partition != null && partition.piece().sealed() == ofSealedPiece) {
-            totals.subtract(partition);
-            partition.trim(trim);
-            totals.add(partition);
-            noteChange(trim.partitionId());
-            machines.onTrimmed(trim.partitionId(), nowMillis);
-        }
-    }
-
-    private void evict(Payload.Eviction eviction) {
-        if (partitions.get(eviction.pieceId()) instanceof Partition partition) {
-            totals.subtract(partition);
-            partition.evict(eviction.localStart(), eviction.bytesBefore());
-            totals.add(partition);
-            noteChange(partition.id());
-        }
-    }
-
-    private void remove(long id, long nowMillis) {
-        Partition partition = partitions.get(id);
-        if (partition != null) {
-            totals.subtract(partition);
-            partitions.remove(id);
-        }
-        machines.onDeleted(id, nowMillis);
     }
 
     /** The whole state, for {@link #decode}. */
@@ -477,8 +362,8 @@ public final class JournalState implements JournalView {
     }
 
     /** For loading a checkpoint, before anyone else holds this state's partitions. */
-    public void applyChanges(ByteBuffer changes) {
-        read(List.of(new ByteReader(changes)));
+    public void applyChanges(ByteBuffer encoded) {
+        read(List.of(new ByteReader(encoded)));
     }
 
     private void read(List<ByteReader> parts) {
