@@ -22,4 +22,7 @@ Other topics' objects are still only looked for. They can be terabytes, every ol
 
 **Cost.** A restore and a take-over each download all tables and shards once, through one node. Accepting a hole gives up the intact batches on its shorter side too.
 
-**Tests.** `DamagedBackupTest`, all of whose cases failed before.
+**A fault of the fix,** found by a reviewer's reading. The take-over read the tables within one HTTP request, which the command gives 20 s, and the node 60 s. With large tables the command would have failed while the node went on.
+A step now runs on a thread of its own, and each request waits 10 s for it (`LongSteps`).
+
+**Tests.** `DamagedBackupTest`, all of whose cases failed before, and `LongStepsTest`.

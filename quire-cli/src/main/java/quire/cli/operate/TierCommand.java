@@ -1,7 +1,6 @@
 package quire.cli.operate;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -175,8 +174,7 @@ public final class TierCommand {
             @Mixin Output output) {
         boolean isDone = false;
         while (!isDone) {
-            // One of its steps reads all compacted topics back.
-            isDone = api.call(Duration.ofHours(1), node -> node.takeOverPrefixes(isStopped));
+            isDone = api.call(node -> node.takeOverPrefixes(isStopped));
         }
         output.print(
                 Map.of("takenOver", true),

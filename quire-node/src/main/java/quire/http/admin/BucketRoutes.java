@@ -1,5 +1,6 @@
 package quire.http.admin;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
@@ -26,6 +27,10 @@ public final class BucketRoutes {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     private final NodeView node;
+
+    /** One of the steps reads all compacted topics back. */
+    private final LongSteps takingOver = new LongSteps(Duration.ofSeconds(10));
+
     private @Nullable RestoreRun restore;
 
     public BucketRoutes(NodeView node) {
@@ -114,15 +119,16 @@ public final class BucketRoutes {
     public Response takeOver(Request request) {
         requireBucket();
         try {
-            boolean isDone = node.broker()
+            boolean isSaidToBeStopped = request.flag("stopped");
+            boolean isDone = takingOver.goOn(() -> node.broker()
                     .service(BackupService.class)
-                    .takeOver(new BlockingErrand(node.broker()), request.flag("stopped"));
+                    .takeOver(new BlockingErrand(node.broker()), isSaidToBeStopped));
             request.pass().audit("TakeOver", isDone ? "done" : "begun");
             return Response.json(isDone);
-        } catch (IllegalStateException e) {
-            throw new ApiException(ApiException.CONFLICT, Failures.describe(e));
         } catch (CompletionException e) {
-            throw new ApiException(ApiException.UNAVAILABLE, Failures.describe(e));
+            throw new ApiException(
+                    e.getCause() instanceof IllegalStateException ? ApiException.CONFLICT : ApiException.UNAVAILABLE,
+                    Failures.describe(e));
         }
     }
 
