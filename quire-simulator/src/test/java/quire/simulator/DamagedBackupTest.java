@@ -43,8 +43,9 @@ class DamagedBackupTest {
         return partition;
     }
 
+    /** All of them don't fit in one object. */
     private static String row(int number) {
-        return "key%02d=value%02d".formatted(number, number);
+        return "key%02d=value%02d".formatted(number, number) + ".".repeat(1200);
     }
 
     private static void flipABitOf(String text, Map<String, byte[]> objects) {
@@ -112,13 +113,14 @@ class DamagedBackupTest {
                 .map(KeyedRecord::text)
                 .toList();
         assertThat(read).doesNotContain(row(struck)).endsWith("new=1");
-        if (!topic.equals(CLEANED)) {
-            int firstKept = struck < 10 ? 10 : 0;
-            assertThat(read)
-                    .containsAll(IntStream.range(firstKept, firstKept + (struck == 15 ? 10 : 20))
-                            .mapToObj(DamagedBackupTest::row)
-                            .toList());
-        }
+        // A cleaning packs the rows anew, into one object with 24 of them and one with the other 6.
+        int keptCount = topic.equals(CLEANED) ? 6 : struck == 15 ? 10 : 20;
+        int firstKept = struck < 10 ? ROWS - keptCount : 0;
+        assertThat(read)
+                .doesNotHaveDuplicates()
+                .containsSequence(IntStream.range(firstKept, firstKept + keptCount)
+                        .mapToObj(DamagedBackupTest::row)
+                        .toList());
         restored.cluster().runFor(ofSeconds(3));
         Remains.takeOver(restored.cluster());
         assertThat(Remains.readAll(partition).values()).map(KeyedRecord::text).isEqualTo(read);
