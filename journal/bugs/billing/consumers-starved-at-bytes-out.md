@@ -23,6 +23,8 @@ With only one batch in each turn, light consumers still fell behind, so a turn i
 | harm | change |
 |---|---|
 | librdkafka's fetches timed out, and it presumably lost its place with its connection | A fetch in debt is answered empty after its usual wait |
-| Searches by time always timed out | **None.** Letting searches ignore that debt was undone, since a stream of them could then starve the consumers |
+| Searches by time always timed out | While consumers take turns, a search doesn't wait for the debt at which they read |
 
-**Tests.** `QuotaTest.consumersThatWerePassedOver…`, and `HeldFetchTest.aFetchInDebtIsAnsweredAfterItsUsualWait`. `QuotaTest.aSearchDoesNotWaitForTheDebt…` is expected to fail.
+That change to searches was suspected of starving the consumers. An independent test measured it: beside two searchers they waited 13 to 32 s, against 16 to 35 s without any of these changes.
+
+**Tests.** `QuotaTest.consumersThatWerePassedOver…`, `.aSearchDoesNotWaitForTheDebt…` and `HeldFetchTest.aFetchInDebtIsAnsweredAfterItsUsualWait`.

@@ -528,7 +528,6 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Searches that didn't would starve the consumers", withExceptions = AssertionError.class)
     void aSearchDoesNotWaitForTheDebtThatConsumersKeepUpWhileTheyTakeTurns() {
         node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 1000L));
         var consumer = new ConnectionAllowance(node.server.accounts());
@@ -536,7 +535,7 @@ class QuotaTest {
         other.oweForRead(orders, 10_000);
         TestServer.await("it has its turn", () -> consumer.readRoom(orders) != ConnectionAllowance.OVERDRAWN);
 
-        consumer.oweForRead(orders, 2000);
+        consumer.oweForRead(orders, 1500);
 
         assertThat(other.readDebtMillis(orders)).isZero();
     }

@@ -121,7 +121,7 @@ class WritesInDebtTest {
                 var client = new RawClient(node.port)) {
             Topic orders = node.broker.createTopic(ORDERS, 1);
             client.write(FrontDoorTest.header("192.0.2.7", 19_000 + InMemoryBroker.NODE));
-            fillSocketInDebt(node, client);
+            fillSocketInDebt(node, client, 1500);
 
             assertThat(client.isClosedByServer()).isTrue();
 
@@ -137,17 +137,44 @@ class WritesInDebtTest {
         try (var node = new TestServer();
                 var client = new RawClient(node.port)) {
             node.broker.createTopic(ORDERS, 1);
-            fillSocketInDebt(node, client);
+            fillSocketInDebt(node, client, 1500);
 
             assertThat(client.staysSilentFor(3000)).isTrue();
         }
     }
 
-    private static void fillSocketInDebt(TestServer node, RawClient client) {
+    @Test
+    @ExpectedToFail(value = "No request carries its socket.timeout.ms", withExceptions = AssertionError.class)
+    void behindADoorLibrdkafkaWithALongerSocketTimeoutIsLeftToWait() {
+        try (var node = new TestServer(FrontDoorTest.TRUSTED);
+                var client = new RawClient(node.port)) {
+            node.broker.createTopic(ORDERS, 1);
+            client.write(FrontDoorTest.header("192.0.2.7", 19_000 + InMemoryBroker.NODE));
+            fillSocketInDebt(node, client, 1500);
+
+            assertThat(client.isClosedByServer()).isFalse();
+        }
+    }
+
+    /** It has a socket.timeout.ms of 3 s, and the default request.timeout.ms. */
+    @Test
+    @ExpectedToFail(value = "No request carries its socket.timeout.ms", withExceptions = AssertionError.class)
+    void behindADoorLibrdkafkaWithAShorterSocketTimeoutIsSentAwayInTime() throws IOException {
+        try (var node = new TestServer(FrontDoorTest.TRUSTED);
+                var client = new RawClient(node.port)) {
+            node.broker.createTopic(ORDERS, 1);
+            client.write(FrontDoorTest.header("192.0.2.7", 19_000 + InMemoryBroker.NODE));
+            fillSocketInDebt(node, client, 30_000);
+
+            assertThat(client.staysSilentFor(3000)).isFalse();
+        }
+    }
+
+    private static void fillSocketInDebt(TestServer node, RawClient client, int timeoutMillis) {
         limit(node, SCANT);
         greet(client, "librdkafka");
         Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
-        byte[] frame = client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(1500), PRODUCE_BY_NAME);
+        byte[] frame = client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(timeoutMillis), PRODUCE_BY_NAME);
         var _ = CompletableFuture.runAsync(
                 () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
     }

@@ -22,6 +22,9 @@ final class Account {
 
     private static final int AUDIT_CHARS_PER_SECOND = 32 << 10;
 
+    /** The longest that one consumer's turn can take to pay. */
+    private static final int TURNS_MILLIS = 20_000;
+
     /** Of the usual size, which is as much as one of the largest. */
     private static final int SEARCHED_BATCHES = 8;
 
@@ -42,6 +45,8 @@ final class Account {
 
     /** Writes wait only for the debt as it was at their own last read, so that consumers can't keep them waiting. */
     private long writesHeldUntilNanos = System.nanoTime();
+
+    private long turnsEndNanos = System.nanoTime();
 
     /** @param onChange hears of the first count after each {@link #takeCounts} */
     Account(String tenant, Tenants tenants, RateMeters rates, Consumer<Account> onChange) {
@@ -121,7 +126,16 @@ final class Account {
         if (-credit > hold.overdraftMillis() / 1000.0 * perSecond) {
             return ConnectionAllowance.OVERDRAWN;
         }
+        if (hold.wasPassedOver()) {
+            turnsEndNanos = now + TimeUnit.MILLISECONDS.toNanos(TURNS_MILLIS);
+        }
         return (int) Math.max(hold.leastRoomMillis() / 1000.0 * perSecond, credit + perSecond);
+    }
+
+    /** While consumers take turns, the debt never falls to zero. So a search waits only for what they would. */
+    synchronized int searchWaitMillis() {
+        boolean areTakingTurns = turnsEndNanos - System.nanoTime() > 0;
+        return Math.max(0, waitMillis(Quota.BYTES_OUT) - (areTakingTurns ? FetchHold.MAX_OVERDRAFT_MILLIS : 0));
     }
 
     synchronized double millisToPayForRead(long bytes) {

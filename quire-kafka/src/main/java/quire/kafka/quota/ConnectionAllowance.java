@@ -208,7 +208,7 @@ public final class ConnectionAllowance {
 
     /** How long the topic's tenant must wait before it reads or searches again. Any thread may ask. */
     public int readDebtMillis(Topic topic) {
-        return isMetered() ? accountOf(topic).waitMillis(Quota.BYTES_OUT) : 0;
+        return isMetered() ? accountOf(topic).searchWaitMillis() : 0;
     }
 
     /** Whether only its requests can tell whose quotas they use, so that each topic must be given to {@link #takeOnDebt}. */

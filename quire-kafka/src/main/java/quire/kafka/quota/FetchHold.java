@@ -13,7 +13,7 @@ final class FetchHold {
     /** Fetches that were let in together, or were parked, gather nothing more at this debt. */
     private static final int USUAL_OVERDRAFT_MILLIS = 3000;
 
-    private static final int MAX_OVERDRAFT_MILLIS = 5000;
+    static final int MAX_OVERDRAFT_MILLIS = 5000;
 
     /** With only one small batch in each turn, a light consumer would fall ever further behind. */
     private static final int TURN_MILLIS = 100;
@@ -64,6 +64,10 @@ final class FetchHold {
                     USUAL_OVERDRAFT_MILLIS + (int) (urgency * (MAX_OVERDRAFT_MILLIS - USUAL_OVERDRAFT_MILLIS));
         }
         heldUntilNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(debtMillis - (wasPassedOver ? overdraftMillis : 0));
+    }
+
+    boolean wasPassedOver() {
+        return wasPassedOver;
     }
 
     boolean isHolding() {
