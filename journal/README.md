@@ -271,6 +271,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-stale-node-bills-the-last-owner](bugs/billing/a-stale-node-bills-the-last-owner.md): a cut-off node added a deleted tenant's usage to its successor's bill
 - [a-straggler-erases-a-last-bill](bugs/billing/a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
 - [bills-after-a-loss-or-during-a-restore](bugs/billing/bills-after-a-loss-or-during-a-restore.md): usage after an accepted loss vanished, and an unfinished restore gave empty bills
+- [consumers-starved-at-bytes-out](bugs/billing/consumers-starved-at-bytes-out.md): turns went by luck, and a light consumer could lose every one
 - [each-run-counts-usage-apart](bugs/billing/each-run-counts-usage-apart.md): each start while a node was away left a share of usage for good
 - [final-refusals-from-stale-state](bugs/billing/final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
 - [group-quota-after-a-stop](bugs/billing/group-quota-after-a-stop.md): Stopping a node failed a tenant's consumers
@@ -303,6 +304,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-dry-run-over-its-quota](bugs/commands/a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused
 - [a-flag-given-as-false](bugs/commands/a-flag-given-as-false.md): `with-topics=false` deleted a tenant's topics
 - [a-local-cluster-in-maintenance](bugs/commands/a-local-cluster-in-maintenance.md): `cluster up` waited for a node that is never ready
+- [a-new-key-held-up-a-rolling-restart](bugs/commands/a-new-key-held-up-a-rolling-restart.md): Its wait for health never ends while two keys are in use
 - [a-quota-called-tenant](bugs/commands/a-quota-called-tenant.md): an unknown quota passed for the tenant's name
 - [a-refused-alteration-half-applied](bugs/commands/a-refused-alteration-half-applied.md): `topic alter` failed, and had shortened the retention
 - [a-waiting-journal-of-no-size](bugs/commands/a-waiting-journal-of-no-size.md): the preview of a loss showed 0B for a log that held messages
@@ -334,6 +336,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
 - [a-letter-kept-the-disks-full](bugs/queues/a-letter-kept-the-disks-full.md): A letter that retention waits for passes full disks and a suspension
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
+- [a-move-failed-the-stuck-message-test](bugs/queues/a-move-failed-the-stuck-message-test.md): On a slow machine its writes turned the partition hot; two other leads were ruled out
+- [a-moved-redrive-expired](bugs/queues/a-moved-redrive-expired.md): Only the redrive's own commits asked to be kept
 - [a-partial-reset-replayed-added-partitions](bugs/queues/a-partial-reset-replayed-added-partitions.md): A group enrols in a topic's first partition, with the count of partitions
 - [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
 - [a-refusal-in-mid-rebalance-is-ignored](bugs/groups/a-refusal-in-mid-rebalance-is-ignored.md): A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss
@@ -370,6 +374,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [redrive-committed-an-aborted-job](bugs/queues/redrive-committed-an-aborted-job.md): A letter now waits for its transaction, and says if that was aborted
 - [redrive-repeated-and-skipped-letters](bugs/queues/redrive-repeated-and-skipped-letters.md): Steps are saved before they are written, and repeated under the same producer id
 - [redrive-wrote-to-the-wrong-topic](bugs/queues/redrive-wrote-to-the-wrong-topic.md): Any prefix was taken for the tenant
+- [redrives-of-two-styles](bugs/queues/redrives-of-two-styles.md): The saved place had names as the last login said them
 - [renewed-lock-was-short](bugs/queues/renewed-lock-was-short.md): A renewal kept the old duration, and the reply gave the new
 - [repeated-deletion-was-refused-yet-lost-jobs](bugs/queues/repeated-deletion-was-refused-yet-lost-jobs.md): Joins wait for a failed deletion's retry
 - [reset-replayed-other-partitions](bugs/queues/reset-replayed-other-partitions.md): They were taken for added partitions
@@ -392,6 +397,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-reused-name-called-unknown](bugs/reads/a-reused-name-called-unknown.md): a woken leader denied a topic that existed
 - [a-session-that-changed-its-names](bugs/reads/a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
 - [a-split-keeps-clients-on-one-side](bugs/reads/a-split-keeps-clients-on-one-side.md): each side names only its own leaders, so clients wait for the other's; still open
+- [a-trimmed-copy-kept-its-first-epoch](bugs/reads/a-trimmed-copy-kept-its-first-epoch.md): A copy that was trimmed while it was written kept the epoch of its first batch
 - [a-waiting-fetch-across-a-recreation](bugs/reads/a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's
 - [a-woken-node-describes-old-topics](bugs/reads/a-woken-node-describes-old-topics.md): Metadata for a named topic gave the partition count from before a pause
 - [an-abandoned-request-takes-effect-late](bugs/reads/an-abandoned-request-takes-effect-late.md): a woken node deleted the next topic of that name
@@ -420,7 +426,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Producers
 
 - [a-debt-hid-a-hang-up](bugs/producers/a-debt-hid-a-hang-up.md): writes were stored from connections that their clients had closed, and a stop left others unread
-- [a-debt-outlasts-a-short-timeout](bugs/producers/a-debt-outlasts-a-short-timeout.md): open: requests lie unread until the client gives them up
+- [a-debt-outlasts-a-short-timeout](bugs/producers/a-debt-outlasts-a-short-timeout.md): requests lay unread until the client gave them up, and were reordered, repeated or lost
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
 - [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age gives it away, and some late writes too
@@ -438,6 +444,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-very-late-retry](bugs/producers/a-very-late-retry.md): a retry after a day, or after 15 minutes on a busy partition, was stored twice
 - [adding-a-partition-denies-a-new-topic](bugs/producers/adding-a-partition-denies-a-new-topic.md): it answered from the node's own catalog, without a sync
 - [an-archive-damaged-everywhere](bugs/producers/an-archive-damaged-everywhere.md): forgotten producers waited for good, and no loss could be accepted
+- [an-old-retry-after-a-setting-changed](bugs/producers/an-old-retry-after-a-setting-changed.md): the log's copy and the retry are compared by their messages
 - [an-old-retry-waits-for-the-bucket](bugs/producers/an-old-retry-waits-for-the-bucket.md): open: only the evicted original has its offset
 - [balancing-reordered-sarama](bugs/producers/balancing-reordered-sarama.md): it is a fragile writer too
 - [batches-refused-for-their-neighbours](bugs/producers/batches-refused-for-their-neighbours.md): the limit on decompression was the request's, and its error is final
@@ -447,6 +454,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [find-hanging-fails](bugs/producers/find-hanging-fails.md): only leaders answered DescribeProducers
 - [kafkajs-cannot-repeat-a-transaction](bugs/producers/kafkajs-cannot-repeat-a-transaction.md): its next try looked like a repeat of the aborted batch
 - [kafkajs-drops-a-partition-from-its-retry](bugs/producers/kafkajs-drops-a-partition-from-its-retry.md): open, and why no node's answer prevents it
+- [librdkafkas-abort-waits-for-its-timeout](bugs/producers/librdkafkas-abort-waits-for-its-timeout.md): a defect of the client, which Kafka shows too; flushing first avoids it
 - [moves-reorder-plain-producers](bugs/producers/moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
 - [other-messages-under-a-stored-sequence](bugs/producers/other-messages-under-a-stored-sequence.md): kafkajs's new messages were acknowledged as a retry, and dropped
 - [overlapping-writes-are-forwarded](bugs/producers/overlapping-writes-are-forwarded.md): the old leader now forwards overlapping writes, wherever it is still running
@@ -494,10 +502,12 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [replicas-that-parted](bugs/recovery/replicas-that-parted.md): Replicas that have parted ways are always noticed
 - [set-aside-messages-without-headers](bugs/recovery/set-aside-messages-without-headers.md): `journal given-up` could not give a message back whole
 - [stale-logs-after-lost-metadata](bugs/recovery/stale-logs-after-lost-metadata.md): After lost metadata, stale logs don't outvote the complete one
+- [the-preview-missed-added-nodes](bugs/recovery/the-preview-missed-added-nodes.md): after a restart of all nodes, it asked only those that the old metadata listed
 - [the-seek-after-a-loss](bugs/recovery/the-seek-after-a-loss.md): the runbook's advice moved a lagging group forward
 - [the-seek-took-a-commits-epoch](bugs/recovery/the-seek-took-a-commits-epoch.md): `--back-only` rewrote commits that it didn't move, which hid the loss
 - [two-bad-disks](bugs/recovery/two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [what-an-old-catalog-undid](bugs/recovery/what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords
+- [what-lost-tombstones-bring-back](bugs/recovery/what-lost-tombstones-bring-back.md): loading drops only what the intact records show to have ended
 
 ### Replication and health
 
@@ -564,6 +574,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-stream-takes-every-allowance](bugs/security/a-stream-takes-every-allowance.md): a tenant's larger batch waited for as long as its stream ran
 - [a-tab-acts-as-the-next-tenant](bugs/security/a-tab-acts-as-the-next-tenant.md): after a log-out, another tab kept its screen and took up the next session
 - [an-assignment-parsed-on-the-loop](bugs/security/an-assignment-parsed-on-the-loop.md): a SyncGroup of 16 KB held an event loop for 2.5 s
+- [an-expired-node-kept-getting-clients](bugs/security/an-expired-node-kept-getting-clients.md): It led nothing, but Metadata and the door still offered it, and Java takes the handshake for fatal
 - [denials-and-audit-lines-that-say-nothing](bugs/security/denials-and-audit-lines-that-say-nothing.md): a star in a denial, a topic deleted by id, and refusals that left no line
 - [fetches-of-one-byte](bugs/security/fetches-of-one-byte.md): small fetches that waited for an old piece filled the heap
 - [guessing-topics-through-an-upgrade](bugs/security/guessing-topics-through-an-upgrade.md): a tenant could learn which of another's topics exist
@@ -583,6 +594,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Storage
 
+- [a-backup-came-before-the-mark](bugs/bucket/a-backup-came-before-the-mark.md): a finalised cluster's catalog is saved only once the bucket lists its mark
 - [a-bad-sector-at-start](bugs/storage/a-bad-sector-at-start.md): one unreadable sector kept a node from ever starting
 - [a-busy-table-stops-its-journals-backups](bugs/bucket/a-busy-table-stops-its-journals-backups.md): a late partition now stays as the previous backup has it
 - [a-cap-on-retention-deletes-last-values](bugs/storage/a-cap-on-retention-deletes-last-values.md): the full-disk runbook's cap emptied Kafka Connect's tables
@@ -592,32 +604,37 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-finished-restore-asked-for-a-new-cluster](bugs/bucket/a-finished-restore-asked-for-a-new-cluster.md): run again after its last step, it didn't say that it was done
 - [a-follower-counts-what-was-trimmed](bugs/storage/a-follower-counts-what-was-trimmed.md): a journal without a quorum had an empty tenant refused for its quota
 - [a-full-laggard-stops-consumers](bugs/storage/a-full-laggard-stops-consumers.md): it can't catch up, so nobody confirms the leader once the third is down
-- [a-full-node-died-at-each-start](bugs/storage/a-full-node-died-at-each-start.md): partly mended: replaced states are freed, but catching up can still need more
+- [a-full-node-died-at-each-start](bugs/storage/a-full-node-died-at-each-start.md): it held its states twice, at a checkpoint, after a restart and while catching up
 - [a-group-waits-for-the-bucket](bugs/bucket/a-group-waits-for-the-bucket.md): the end of an epoch is looked for on the disk first
 - [a-laggard-reported-a-loss](bugs/bucket/a-laggard-reported-a-loss.md): it had evicted ahead of its own map, and took that for a hole
 - [a-large-batch-ends-recovery](bugs/storage/a-large-batch-ends-recovery.md): the log's scanner took a sound batch for damage, at a restart, in the scrub and in a rebuild of the index
 - [a-large-catalog-cannot-be-restored](bugs/bucket/a-large-catalog-cannot-be-restored.md): the restore's commands were four times the size that a node sends
 - [a-late-piece-was-listed-twice](bugs/bucket/a-late-piece-was-listed-twice.md): a late table stayed as it was, though an upload had since tiered what its copy held
 - [a-late-table-shrank-with-a-rebuilt-map](bugs/bucket/a-late-table-shrank-with-a-rebuilt-map.md): a late table was cut where a rebuilt map ended
+- [a-late-trim-spared-the-next-copy](bugs/storage/a-late-trim-spared-the-next-copy.md): a trim of a replaced copy counted as the new copy's
 - [a-leap-of-the-monotonic-clock](bugs/storage/a-leap-of-the-monotonic-clock.md): it expired young messages, and so did a clock that ran fast
 - [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
 - [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
-- [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): Not fixed: taking the whole batch made messages unreadable
+- [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): The pass takes that batch whole, and leaves its remaining keys to the next
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
 - [a-restore-loaded-forgotten-journals](bugs/bucket/a-restore-loaded-forgotten-journals.md): after lost metadata, stale folders passed for young journals
 - [a-restore-skips-backups-from-the-future](bugs/bucket/a-restore-skips-backups-from-the-future.md): the latest rests on no clock, and times are checked against the bucket's
+- [a-restore-took-doubt-for-expiry](bugs/bucket/a-restore-took-doubt-for-expiry.md): a restore names a topic unless its backups prove that it was at its size limit, and checks names against the times at which the bucket stored them
+- [a-restore-vouched-for-damaged-tables](bugs/bucket/a-restore-vouched-for-damaged-tables.md): a restore and a take-over read tables and shards back, and `--accept-missing` keeps each piece's longest intact stretch
 - [a-restore-vouches-for-deleted-messages](bugs/bucket/a-restore-vouches-for-deleted-messages.md): backups are later than the time that they vouch for, so a restore now looks for deletions in between
 - [a-restore-vouches-for-what-another-cluster-erases](bugs/bucket/a-restore-vouches-for-what-another-cluster-erases.md): the plan looks for heirs under every prefix that it needs
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
 - [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
 - [a-spared-value-and-its-tombstone-go-together](bugs/storage/a-spared-value-and-its-tombstone-go-together.md): a consumer that had read the value never saw its deletion
+- [a-table-on-scarce-disks-was-never-cleaned](bugs/storage/a-table-on-scarce-disks-was-never-cleaned.md): A pass that has no room for its whole copy ends early, and still uses the later keys
 - [a-trim-by-the-old-retention](bugs/storage/a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
 - [a-write-was-refused-before-its-partition-moved](bugs/storage/a-write-was-refused-before-its-partition-moved.md): the write now waits while its partition moves
 - [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): placeholders take the damaged batches' place
 - [an-earlier-restore-misses-a-moved-copy](bugs/bucket/an-earlier-restore-misses-a-moved-copy.md): wrong clocks chose a backup with the partition's new piece, and one from before the copy that it lists
+- [an-outage-filled-the-window-for-pieces](bugs/bucket/an-outage-filled-the-window-for-pieces.md): reads that waited for the bucket kept every place in their tenant's window
 - [cleaned-batches-ignore-their-limits](bugs/storage/cleaned-batches-ignore-their-limits.md): survivors were packed to 256 KiB and compressed at the default level, whatever they came from
 - [cleaning-rests-on-a-backlog](bugs/storage/cleaning-rests-on-a-backlog.md): a pass that ran out of room for keys waited a second before the next
 - [cleaning-went-round-behind-an-abort](bugs/storage/cleaning-went-round-behind-an-abort.md): a pass that could get no further than the last one still made a whole copy
@@ -637,6 +654,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [one-gone-object-blocks-a-journals-map](bugs/bucket/one-gone-object-blocks-a-journals-map.md): a new map has whatever can be found
 - [outdated-table-of-contents](bugs/storage/outdated-table-of-contents.md): a partition served another journal's batches
 - [read-errors-that-pass](bugs/storage/read-errors-that-pass.md): read errors that pass made the store delete sound files
+- [reads-that-fail-now-and-then-ended-a-start](bugs/storage/reads-that-fail-now-and-then-ended-a-start.md): a starting node exited with a bare "Input/output error" if only some of its store's reads failed
 - [rebuilding-on-a-full-node](bugs/storage/rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
 - [replicas-without-the-bucket-evict](bugs/bucket/replicas-without-the-bucket-evict.md): an eviction waits for every replica's mark
 - [retention-trimmed-an-unfinished-copy](bugs/storage/retention-trimmed-an-unfinished-copy.md): A copy that wasn't sealed yet passed for an open partition
@@ -669,7 +687,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-first-election-ignores-a-slow-disk](bugs/controller/a-first-election-ignores-a-slow-disk.md): a candidate timed only its earlier appends, so it gave up its first election
 - [a-full-disk-empties-the-term-file](bugs/controller/a-full-disk-empties-the-term-file.md): after an election on full disks, the controllers wait for an operator
 - [a-live-quorum-yields-to-a-loss](bugs/controller/a-live-quorum-yields-to-a-loss.md): nodes join a later era only once their own controllers can be no quorum
-- [a-move-with-a-lost-controller-disk](bugs/controller/a-move-with-a-lost-controller-disk.md): open: a moved cluster elects nobody if a controller that is no seed has an empty disk
+- [a-move-with-a-lost-controller-disk](bugs/controller/a-move-with-a-lost-controller-disk.md): a moved cluster elected nobody if a controller that is no seed had an empty disk
 - [a-move-without-the-list-of-controllers](bugs/controller/a-move-without-the-list-of-controllers.md): seeds passed on only the controllers that a file of hints named
 - [a-moved-cluster-does-not-come-back](bugs/controller/a-moved-cluster-does-not-come-back.md): nodes and voters that were no seeds were sought only at their old addresses
 - [a-moved-leader-records-its-old-address](bugs/controller/a-moved-leader-records-its-old-address.md): after a whole cluster moved, a restarted controller could wait for ever

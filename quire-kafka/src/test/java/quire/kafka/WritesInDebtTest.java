@@ -174,7 +174,8 @@ class WritesInDebtTest {
         limit(node, SCANT);
         greet(client, "librdkafka");
         Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
-        byte[] frame = client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(timeoutMillis), PRODUCE_BY_NAME);
+        byte[] frame =
+                client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(timeoutMillis), PRODUCE_BY_NAME);
         var _ = CompletableFuture.runAsync(
                 () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
     }
