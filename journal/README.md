@@ -211,7 +211,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
-- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): the same p99 and CPU without a bucket, but 45 to 52% more CPU on new nodes that share their cores
+- [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): about the same CPU without a bucket, but 8 to 52% more on new nodes that share their cores
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
 
 ### Other entries

@@ -1,5 +1,5 @@
 # What the fixes since 0.2.0 cost
-<!-- index: Measurements | the same p99 and CPU without a bucket, but 45 to 52% more CPU on new nodes that share their cores -->
+<!-- index: Measurements | about the same CPU without a bucket, but 8 to 52% more on new nodes that share their cores -->
 
 Three nodes with three cores each carried 100,000 messages of 1 KB a second, over 6,000 partitions, on an idle 32-core AMD EPYC virtual machine. Their data was in memory, and each flush took 250 µs.
 The two builds ran alternately, three times each, for 12 s after 22 s of warming up. CPU is the scheduler's count for the nodes, without their compilers. Every message was verified.
@@ -63,3 +63,18 @@ bin/failover --trials 1 --zones 3 --rate 80000 --warmup 30 --request-timeout 3 -
 | Longest wait of a write after a kill | 553, 344, 487 | 569, 467, 569 |
 | The same after a freeze, which is the clients' timeout | 3,064, 3,047, 3,031 | 3,064, 3,047, 3,031 |
 | From the killed node's start until it is in sync | 16,623, 13,555, 13,385 | 14,182, 14,127, 14,395 |
+
+## After the last fixes
+
+By the first method, alternately:
+
+| | `4ecd9dfd` | `82879318` |
+|---|---|---|
+| With `QUIRE_CORES=2`: CPU for each message, µs | 27.4, 24.6, 25.5 | 29.5, 30.5, 31.3 |
+| Quiet tenants' p99 to the acknowledgement, ms | 28.3, 9.5, 9.5 | 8.6, 8.9, 8.6 |
+| Their p99 to the consumer, ms | 38.1, 11.5, 10.9 | 10.2, 10.7, 10.7 |
+| With `QUIRE_CORES=3`: CPU for each message, µs | 21.2, 22.6, 21.7 | 23.8, 22.3, 22.2 |
+| Quiet tenants' p99 to the acknowledgement, ms | 8.0, 8.0, 8.7 | 9.2, 9.9, 10.5 |
+| Their p99 to the consumer, ms | 9.6, 9.2, 10.0 | 10.9, 11.8, 12.4 |
+
+That is 8 to 24% more CPU on nodes that share their cores. The launcher is the same as in the fourth series, so the difference from that one is probably the machine's. On the others the CPU is 1% less to 12% more, and the p99 is 1 to 3 ms longer.
