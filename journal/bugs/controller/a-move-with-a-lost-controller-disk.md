@@ -20,3 +20,7 @@ A twin can now open the gate while the real voter is silent. That loses a commit
 **Tests.** `MovedVotersTest.theOthersElectALeaderThoughOneMovedVoterHasLostItsDisk`, `SeedsTest.theWholeClusterMovesThoughAControllerThatIsNoSeed…`.
 
 **Cost.** None.
+
+**What the fix broke at first.** A full run of the tests failed `MovedVotersTest.aVoterThatMissedTheLastChange…`. A voter that had only missed a change of roster was taken for displaced too, so the others elected without it.
+Voters that have a leader follow no new address on its own word, and in that test nothing records addresses in the metadata. Now a disk whose older roster seats it isn't displaced, and the others wait for it as before.
+With sixty copies of that test side by side, 29 of 87 runs failed without this change, and none of 177 with it.

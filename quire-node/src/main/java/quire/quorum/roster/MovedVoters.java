@@ -73,7 +73,8 @@ final class MovedVoters {
     boolean isDisplaced(Voter at, Standing theirs, Standing own) {
         boolean hasLostTheSeat = theirs.roster().id() == own.roster().id()
                 ? !theirs.isWhole() && !theirs.mayVote()
-                : theirs.roster().isNone() || own.supersedes(theirs);
+                : theirs.roster().isNone()
+                        || (own.supersedes(theirs) && !theirs.roster().has(at.id()));
         return hasLostTheSeat && own.clusterId() != VoterReport.NO_CLUSTER && isAtANewAddress(at, theirs, own);
     }
 
