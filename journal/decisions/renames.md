@@ -393,3 +393,9 @@ These names made sense only after the test above them.
 | `UpgradeDuringRebalanceTest` | `oneThatWasGivenItsFirstRejoinsIfTheGroupBecomesClassicAgain` | `aStaticMemberThatWasGivenItsFirstAssignmentRejoinsIfTheGroupBecomesClassicAgain` |
 | `UsageTest` | `norDoesAnotherClustersNodeWithItsId` | `anotherClustersNodeWithItsIdDoesNotAnswerForALostOne` |
 | `VerificationTest` | `soIsAShortenedMessageOrAnotherPartitions` | `aShortenedMessageOrAnotherPartitionsIsCorruption` |
+
+## The variables
+
+The classes' variables kept their old names for another release, such as `InFlightRequest exchange` and `FatalErrorHandler fuse`. About 1,600 lines were renamed in the same way,
+by type and name. A variable takes its type's last word, or its whole name where that word is taken. `Doubt` became `LateRequestCheck`, and `NodeChart` became `NodeHealthHistory`.
+`CatalogReport.bookmark` stays, since it is a field of the HTTP API, and so does the file `metadata.bookmark`.

@@ -12,11 +12,11 @@ public interface ClusterAdmin extends ClusterView {
      * Gives one result for each command, once {@link #cluster} shows their effect. Never fails. A tenant's deletion
      * with its topics waits as {@link #deleteTopics} does.
      *
-     * @param presence of the client. A command whose client may have given up doesn't take effect after a later one about
+     * @param cancellation of the client. A command whose client may have given up doesn't take effect after a later one about
      *     the same subject.
      */
     CompletableFuture<List<AdminResult>> administer(
-            List<AdminCommand> commands, long timeoutMillis, RequestCancellation presence);
+            List<AdminCommand> commands, long timeoutMillis, RequestCancellation cancellation);
 
     /** For a caller that waits for the whole time. */
     default CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
@@ -25,5 +25,5 @@ public interface ClusterAdmin extends ClusterView {
 
     /** As {@link #administer}, but a deletion succeeds only once no leader can serve its topic any more. */
     CompletableFuture<List<AdminResult>> deleteTopics(
-            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation presence);
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation);
 }

@@ -52,7 +52,7 @@ public interface Host extends Network {
     MetadataPosition savedBookmark(long clusterId);
 
     /** Doesn't block. It needn't be durable, or even succeed. */
-    void saveBookmark(long clusterId, MetadataPosition bookmark);
+    void saveBookmark(long clusterId, MetadataPosition position);
 
     /** What is wrong with the node that only the process can see. Asked several times a second. */
     List<NodeCondition> faults();

@@ -239,7 +239,7 @@ final class ActiveController {
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
-                network.send(node, new Ping(clusterId, term, state.bookmark(), health.relief(node)));
+                network.send(node, new Ping(clusterId, term, state.position(), health.relief(node)));
             }
         }
         if (history.haltedFor().isEmpty()) {

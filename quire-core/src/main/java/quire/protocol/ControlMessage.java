@@ -138,7 +138,7 @@ public sealed interface ControlMessage extends Message {
     record Recall(List<byte[]> digests) implements ControlMessage {}
 
     /**
-     * The answer to a {@link Recall}: the topics and tenants on the shelves that differ, as of that bookmark at least.
+     * The answer to a {@link Recall}: the topics and tenants on the shelves that differ, as of that position at least.
      *
      * @param isWhole false if the node's image is lost, damaged or older, so that others may know more of the same versions
      */

@@ -33,13 +33,13 @@ public record NodeHistory(
     /** What the node knows and the state doesn't, leaving aside losses that an operator has accepted. */
     public Optional<String> unknownTo(ClusterState state) {
         int era = state.lineage().era().number();
-        for (MetadataPosition bookmark : List.of(inMemory, onDisk)) {
-            if (bookmark.era() >= era && !state.includes(bookmark)) {
+        for (MetadataPosition position : List.of(inMemory, onDisk)) {
+            if (position.era() >= era && !state.includes(position)) {
                 return Optional.of(
-                        bookmark.version() > state.version()
-                                ? "has seen version " + bookmark.version() + " of it, and they have only "
+                        position.version() > state.version()
+                                ? "has seen version " + position.version() + " of it, and they have only "
                                         + state.version()
-                                : "has seen another version " + bookmark.version() + " of it than theirs");
+                                : "has seen another version " + position.version() + " of it than theirs");
             }
         }
         List<JournalRow> rows = state.topology().journals();

@@ -40,7 +40,7 @@ public final class Groups implements AutoCloseable {
 
     private final GroupMemory memory;
     private final Coordinator coordinator;
-    private final UnadvertisedBrokers omissions;
+    private final UnadvertisedBrokers unadvertised;
     private final List<ApiSpec> specs;
 
     private Groups(
@@ -52,10 +52,10 @@ public final class Groups implements AutoCloseable {
         MemberTables.rehash();
         memory = new GroupMemory(broker.cluster().catalog().tenants(), memoryBytes);
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
-        omissions = new UnadvertisedBrokers(nanoClock);
+        unadvertised = new UnadvertisedBrokers(nanoClock);
         var listings = new ShardListings(broker, coordinator);
 
-        var shares = ListingShares.watch(broker, omissions, nanoClock);
+        var shares = ListingShares.watch(broker, unadvertised, nanoClock);
         broker.answerWith(
                 ListingShares.KIND,
                 in -> WatchedFuture.completedFuture(in).thenApplyAsync(shares::answer, coordinator.worker()));
@@ -112,8 +112,8 @@ public final class Groups implements AutoCloseable {
     }
 
     /** For the server to fill, since listings of groups go by it. */
-    public UnadvertisedBrokers omissions() {
-        return omissions;
+    public UnadvertisedBrokers unadvertised() {
+        return unadvertised;
     }
 
     /** For the engine to share with other nodes. Until it does, this node counts only its own groups. */

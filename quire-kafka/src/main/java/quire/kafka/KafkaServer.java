@@ -74,46 +74,44 @@ public final class KafkaServer implements AutoCloseable {
             Broker broker,
             Supplier<QuorumView> quorum,
             List<ApiSpec> groupApis,
-            UnadvertisedBrokers omissions,
+            UnadvertisedBrokers unadvertised,
             @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
-        PartitionLocator directory = new PartitionLocator(broker, config.frontDoor(), omissions);
+        PartitionLocator locator = new PartitionLocator(broker, config.frontDoor(), unadvertised);
         Accounts accounts =
                 new Accounts(broker, tls != null, port.loops().getFirst().background());
-        TopicAdmin topics = new TopicAdmin(directory, config);
-        FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().sessionBytes());
+        TopicAdmin topics = new TopicAdmin(locator, config);
+        FetchApi fetch = new FetchApi(locator, port.loops(), config.limits().sessionBytes());
 
         List<ApiSpec> apis = new ArrayList<>(groupApis);
-        apis.add(ProduceApi.spec(directory));
+        apis.add(ProduceApi.spec(locator));
         apis.add(fetch.spec());
         if (!groupApis.isEmpty()) {
-            apis.addAll(new ShareApis(directory, accounts, fetch.allowance()).specs());
+            apis.addAll(new ShareApis(locator, accounts, fetch.allowance()).specs());
         }
-        apis.add(MetadataApi.spec(directory, topics));
-        apis.add(TopicPagesApi.spec(directory));
+        apis.add(MetadataApi.spec(locator, topics));
+        apis.add(TopicPagesApi.spec(locator));
         apis.add(ProducerIdApi.spec(broker));
-        apis.addAll(new ClusterApis(directory, quorum).specs());
-        apis.add(new ListOffsetsApi(directory).spec());
-        apis.add(new EpochEndApi(directory).spec());
-        apis.add(new ActiveProducersApi(directory).spec());
-        apis.addAll(new PlacementAdmin(directory).specs());
-        apis.add(new ConfigListing(directory).spec());
+        apis.addAll(new ClusterApis(locator, quorum).specs());
+        apis.add(new ListOffsetsApi(locator).spec());
+        apis.add(new EpochEndApi(locator).spec());
+        apis.add(new ActiveProducersApi(locator).spec());
+        apis.addAll(new PlacementAdmin(locator).specs());
+        apis.add(new ConfigListing(locator).spec());
         apis.add(KafkaFeatures.updateSpec());
         apis.addAll(topics.specs());
-        apis.addAll(new ConfigAdmin(directory, config).specs());
-        apis.addAll(new LogAdmin(directory).specs());
-        apis.addAll(new LoginAdmin(directory).specs());
-        apis.addAll(new AclAdmin(directory).specs());
-        apis.addAll(new QuotaAdmin(directory).specs());
+        apis.addAll(new ConfigAdmin(locator, config).specs());
+        apis.addAll(new LogAdmin(locator).specs());
+        apis.addAll(new LoginAdmin(locator).specs());
+        apis.addAll(new AclAdmin(locator).specs());
+        apis.addAll(new QuotaAdmin(locator).specs());
 
         List<ApiRoute> routes = apis.stream()
-                .map(api -> StaleMetadataDisconnector.addTo(routeTo(api, directory), broker))
+                .map(api -> StaleMetadataDisconnector.addTo(routeTo(api, locator), broker))
                 .toList();
         port.open(
-                tls == null
-                        ? trusting(new ApiRoutes(routes), accounts)
-                        : new SaslGate(tls, directory, accounts, routes),
+                tls == null ? trusting(new ApiRoutes(routes), accounts) : new SaslGate(tls, locator, accounts, routes),
                 tls);
         broker.listen(fetch);
         broker.listen(new Broker.Listener() {
@@ -127,12 +125,11 @@ public final class KafkaServer implements AutoCloseable {
         return new KafkaServer(port, fetch, accounts, apis);
     }
 
-    private static ApiRoute routeTo(ApiSpec api, PartitionLocator directory) {
+    private static ApiRoute routeTo(ApiSpec api, PartitionLocator locator) {
         return switch (api.serving()) {
             case ApiSpec.ByEndpoint own -> ApiRoute.to(api, own.endpoints());
             case ApiSpec.ByHandler handled ->
-                ApiRoute.to(
-                        api, (_, _) -> new HandlerEndpoint(api, new AccessPolicy(handled, api.audited(), directory)));
+                ApiRoute.to(api, (_, _) -> new HandlerEndpoint(api, new AccessPolicy(handled, api.audited(), locator)));
         };
     }
 

@@ -19,7 +19,7 @@ import quire.model.RequestCancellation;
  *     It is the event loop for a small request, and {@code background} for a large one.
  * @param background for work that would hold up an event loop
  * @param isConnected false once nobody is left to read the answer. Any thread may ask.
- * @param presence more exact than that, at the cost of a system call
+ * @param cancellation more exact than that, at the cost of a system call
  * @param clientSoftware what the client called itself when it asked for the versions; empty if it didn't
  * @param standsIn whether the client wanted another node, which the front door can't reach
  * @param connectedNanos when its connection was opened
@@ -32,7 +32,7 @@ public record RequestContext(
         Executor background,
         ConnectionAllowance allowance,
         BooleanSupplier isConnected,
-        RequestCancellation presence,
+        RequestCancellation cancellation,
         String clientSoftware,
         boolean standsIn,
         long connectedNanos) {
@@ -79,21 +79,21 @@ public record RequestContext(
      * elsewhere and gone on, and the change would undo what it has done since.
      */
     public void requireClient() {
-        if (presence.isGone()) {
+        if (cancellation.isGone()) {
             throw Errors.REQUEST_TIMED_OUT.exception();
         }
     }
 
     /** For a step that could undo something. It begins when a hang-up that is on its way would have shown. */
     public <T> CompletableFuture<T> onceSettled(Supplier<CompletableFuture<T>> step) {
-        return presence instanceof Doubt doubt && !doubt.isSettled()
-                ? doubt.settle().thenComposeAsync(_ -> step.get(), executor)
+        return cancellation instanceof LateRequestCheck lateCheck && !lateCheck.isSettled()
+                ? lateCheck.settle().thenComposeAsync(_ -> step.get(), executor)
                 : step.get();
     }
 
     /** For a step that can undo nothing, and so needn't wait. */
     public RequestCancellation presenceSoFar() {
-        return presence instanceof Doubt doubt ? doubt.socket() : presence;
+        return cancellation instanceof LateRequestCheck lateCheck ? lateCheck.socket() : cancellation;
     }
 
     public static final String JAVA_CLIENT = "apache-kafka-java";

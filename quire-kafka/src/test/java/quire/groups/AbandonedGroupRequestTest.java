@@ -78,7 +78,7 @@ class AbandonedGroupRequestTest {
     /** Java's consumer ends at a join that has "timed out". */
     @Test
     void aJoinThatIsOnlyInDoubtIsToldToTryAgain() {
-        groups.presence = () -> RequestCancellation.GONE;
+        groups.cancellation = () -> RequestCancellation.GONE;
 
         JoinGroupResponseData refusal = groups.ask(staticJoin(), 5);
 
@@ -116,9 +116,9 @@ class AbandonedGroupRequestTest {
     }
 
     private void abandon(ApiMessage request, int version) {
-        groups.presence = () -> RequestCancellation.GONE;
+        groups.cancellation = () -> RequestCancellation.GONE;
         groups.send(request, version).exceptionally(_ -> null).join();
-        groups.presence = RequestCancellation.CERTAIN;
+        groups.cancellation = RequestCancellation.CERTAIN;
     }
 
     private static JoinGroupRequestData staticJoin() {

@@ -84,11 +84,11 @@ class CommitBacklogTest {
 
     /** The first holds up the coordinator's thread, when that asks whether its client is still there. */
     private List<CompletableFuture<Errors>> queueCommits() {
-        groups.presence = resumed::join;
+        groups.cancellation = resumed::join;
         var commits = IntStream.range(0, BACKLOG)
                 .mapToObj(_ -> groups.tryCommit(TOPIC, 1, 1))
                 .toList();
-        groups.presence = RequestCancellation.CERTAIN;
+        groups.cancellation = RequestCancellation.CERTAIN;
         return commits;
     }
 }

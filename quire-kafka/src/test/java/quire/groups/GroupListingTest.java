@@ -177,7 +177,7 @@ class GroupListingTest {
         giveShardToOtherNodeLongAgo();
         setOtherNode(NodeInfo.Liveness.FENCED);
         broker.setLeader(groups.journal(), JournalRow.NOBODY);
-        groups.omissions().note(broker.cluster().topology(), List.of(self()));
+        groups.unadvertised().note(broker.cluster().topology(), List.of(self()));
         setOtherNode(NodeInfo.Liveness.LIVE);
         broker.setLeader(groups.journal(), GroupsFixture.OTHER_NODE);
 
@@ -244,7 +244,7 @@ class GroupListingTest {
     void aNodeThatFindsOnItsDiskThatItLeftAHomeOutIsInDoubt() {
         giveShardToOtherNodeLongAgo();
         groups.restart();
-        groups.omissions().note(GroupsFixture.OTHER_NODE);
+        groups.unadvertised().note(GroupsFixture.OTHER_NODE);
         assertCompleteOrRefused();
 
         groups.skipped = groups.skipped.plus(ListingShares.CLIENT_TIMEOUT);
@@ -256,7 +256,7 @@ class GroupListingTest {
     @ExpectedToFail
     void aNodeThatLeftAHomeOutWhenNobodyStoodInIsStillInDoubtAfterARestart() {
         giveShardToOtherNodeLongAgo();
-        groups.omissions().note(broker.cluster().topology(), List.of(self()));
+        groups.unadvertised().note(broker.cluster().topology(), List.of(self()));
         groups.restart();
 
         assertCompleteOrRefused();

@@ -63,7 +63,7 @@ final class GroupsFixture implements AutoCloseable {
     volatile InetSocketAddress client = new InetSocketAddress("127.0.0.1", 1);
     volatile String clientSoftware = "";
     volatile String clientId = "test";
-    volatile RequestCancellation presence = RequestCancellation.CERTAIN;
+    volatile RequestCancellation cancellation = RequestCancellation.CERTAIN;
     /** Added to the clock by which listings judge how long ago a shard left. */
     volatile Duration skipped = Duration.ZERO;
 
@@ -105,8 +105,8 @@ final class GroupsFixture implements AutoCloseable {
                 broker, Groups.EXPIRY_CHECK_INTERVAL, Groups.MEMORY_BYTES, () -> System.nanoTime() + skipped.toNanos());
     }
 
-    UnadvertisedBrokers omissions() {
-        return groups.omissions();
+    UnadvertisedBrokers unadvertised() {
+        return groups.unadvertised();
     }
 
     GroupHoldings holdings() {
@@ -142,7 +142,7 @@ final class GroupsFixture implements AutoCloseable {
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, false, Runnable::run)),
                 () -> true,
-                presence,
+                cancellation,
                 clientSoftware,
                 false,
                 0);

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.kafka.Doubt;
+import quire.kafka.LateRequestCheck;
 import quire.model.RequestCancellation;
 
 /** A request that ends its connection's silence waits for a hang-up only if it could undo something. */
@@ -26,7 +26,7 @@ class QuietCommitTest {
     private final GroupsFixture groups = GroupsFixture.inUse();
 
     /** Begins now. Settling it takes no time. */
-    private static final class Silence implements Doubt {
+    private static final class Silence implements LateRequestCheck {
         private final long fromNanos = System.nanoTime();
         private final boolean endsInHangUp;
         volatile boolean wasAwaited;
@@ -186,11 +186,11 @@ class QuietCommitTest {
     }
 
     private <T> T after(Silence silence, Supplier<T> request) {
-        groups.presence = silence;
+        groups.cancellation = silence;
         try {
             return request.get();
         } finally {
-            groups.presence = RequestCancellation.CERTAIN;
+            groups.cancellation = RequestCancellation.CERTAIN;
         }
     }
 

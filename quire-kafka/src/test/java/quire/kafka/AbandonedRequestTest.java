@@ -298,8 +298,8 @@ class AbandonedRequestTest {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             RequestContext context, OffsetCommitRequestData request) {
-        Function<RequestCancellation, CompletableFuture<OffsetCommitResponseData>> commit = presence -> {
-            if (presence.isGone()) {
+        Function<RequestCancellation, CompletableFuture<OffsetCommitResponseData>> commit = cancellation -> {
+            if (cancellation.isGone()) {
                 return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception());
             }
             commits.add(request.groupId());
@@ -307,7 +307,7 @@ class AbandonedRequestTest {
         };
         return request.groupId().equals(HARMLESS)
                 ? commit.apply(context.presenceSoFar())
-                : context.onceSettled(() -> commit.apply(context.presence()));
+                : context.onceSettled(() -> commit.apply(context.cancellation()));
     }
 
     private void sendAheadOfWritesAfterASilence(ApiMessage... requests) throws InterruptedException {

@@ -167,9 +167,9 @@ class HeldFetchTest {
     /** As after a fetch that had no room for a session. This pause is longer than the test would wait. */
     @Test
     void aHeartbeatDoesNotWaitOutThePauseOfARequestAheadOfIt() throws IOException {
-        Endpoint pausing = (exchange, _) -> {
-            exchange.pauseItsKind(Duration.ofHours(1).toMillis());
-            exchange.reply(new ListGroupsResponseData());
+        Endpoint pausing = (request, _) -> {
+            request.pauseItsKind(Duration.ofHours(1).toMillis());
+            request.reply(new ListGroupsResponseData());
         };
         List<ApiSpec> apis = List.of(
                 ApiSpec.perConnection(

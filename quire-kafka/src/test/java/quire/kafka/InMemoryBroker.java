@@ -397,10 +397,10 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public CompletableFuture<List<AdminResult>> administer(
-            List<AdminCommand> commands, long timeoutMillis, RequestCancellation presence) {
+            List<AdminCommand> commands, long timeoutMillis, RequestCancellation cancellation) {
         return ask(() -> commands.stream()
-                .map(command -> !presence.isGone()
-                        ? (isOvertaken.test(presence.silentMillis()) ? AdminResult.OVERTAKEN : carryOut(command))
+                .map(command -> !cancellation.isGone()
+                        ? (isOvertaken.test(cancellation.silentMillis()) ? AdminResult.OVERTAKEN : carryOut(command))
                         : AdminResult.refused(AdminResult.Code.TIMED_OUT, "nobody waits"))
                 .toList());
     }
@@ -467,8 +467,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public CompletableFuture<List<AdminResult>> deleteTopics(
-            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation presence) {
-        return administer(List.copyOf(commands), timeoutMillis, presence);
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation) {
+        return administer(List.copyOf(commands), timeoutMillis, cancellation);
     }
 
     @Override

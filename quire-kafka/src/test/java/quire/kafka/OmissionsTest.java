@@ -34,7 +34,7 @@ class OmissionsTest {
             client.receiveFrame();
 
             assertThat(IntStream.of(1, 2, 3)
-                            .filter(id -> node.omissions.wasOmittedWithin(id, Duration.ofMinutes(1), 0)))
+                            .filter(id -> node.unadvertised.wasOmittedWithin(id, Duration.ofMinutes(1), 0)))
                     .containsExactly(3);
         }
     }

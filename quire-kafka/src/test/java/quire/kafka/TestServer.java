@@ -29,7 +29,7 @@ final class TestServer implements AutoCloseable {
 
     final int port = freePort();
     final InMemoryBroker broker = new InMemoryBroker(port);
-    final UnadvertisedBrokers omissions = new UnadvertisedBrokers(() -> 0);
+    final UnadvertisedBrokers unadvertised = new UnadvertisedBrokers(() -> 0);
     final KafkaServer server;
 
     TestServer() {
@@ -63,7 +63,7 @@ final class TestServer implements AutoCloseable {
                     broker,
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                     List.of(handlers),
-                    omissions,
+                    unadvertised,
                     null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -35,13 +35,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private final NodeView node;
     private final HttpRoutes routes;
-    private final HttpAuthenticator doorkeeper;
+    private final HttpAuthenticator authenticator;
     private final LateBytes lateBytes = new LateBytes(System.nanoTime());
 
-    HttpConnection(NodeView node, HttpRoutes routes, HttpAuthenticator doorkeeper) {
+    HttpConnection(NodeView node, HttpRoutes routes, HttpAuthenticator authenticator) {
         this.node = node;
         this.routes = routes;
-        this.doorkeeper = doorkeeper;
+        this.authenticator = authenticator;
     }
 
     /** The deadline runs from the start, so that reading a byte now and then doesn't put it off. */
@@ -110,7 +110,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             byte[] body = ByteBufUtil.getBytes(request.content());
             boolean isForUs = isForUs(request.headers());
             var work = new WatchedFuture<Boolean>();
-            return doorkeeper
+            return authenticator
                     .check(context.channel(), method, path, request.headers(), work)
                     .thenCompose(pass -> {
                         if (!isForUs) {

@@ -299,7 +299,7 @@ final class HttpRoutes {
         if (!self.quorum().needsOperator() && node.broker().sync().join()) {
             throw new ApiException(ApiException.CONFLICT, "a controller is at work, so there is no loss to accept");
         }
-        if (request.presence().isGone()) {
+        if (request.cancellation().isGone()) {
             throw new ApiException(ApiException.UNAVAILABLE, "its caller had gone");
         }
         long takeOver = request.has("cluster-id") ? request.longNumber("cluster-id") : 0;

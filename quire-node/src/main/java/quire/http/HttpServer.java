@@ -32,7 +32,7 @@ public final class HttpServer implements AutoCloseable {
 
     private final EventLoopGroup loop = GuardedPort.newLoop("http");
     private final SequencedSet<Channel> known = new LinkedHashSet<>();
-    private final HttpAuthenticator doorkeeper;
+    private final HttpAuthenticator authenticator;
     private final GuardedPort port;
 
     /**
@@ -42,7 +42,7 @@ public final class HttpServer implements AutoCloseable {
     public HttpServer(String bindHost, int number, Collection<String> names, Set<InetAddress> frontDoors, NodeView node)
             throws IOException {
         var routes = new HttpRoutes(node);
-        doorkeeper = new HttpAuthenticator(node, new HostCheck(names, node.tls()), frontDoors, this::recognise);
+        authenticator = new HttpAuthenticator(node, new HostCheck(names, node.tls()), frontDoors, this::recognise);
         try {
             port = new GuardedPort(
                     PortKind.HTTP,
@@ -53,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
                             .addLast(new FirstRequestDecoder(), new HttpResponseEncoder())
                             .addLast(
                                     new HttpObjectAggregator(MAX_BODY_BYTES),
-                                    new HttpConnection(node, routes, doorkeeper)));
+                                    new HttpConnection(node, routes, authenticator)));
         } catch (IOException e) {
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             throw new IOException("can't listen for HTTP on " + bindHost + ":" + number + ": " + e.getMessage(), e);
@@ -62,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Whether one has lately asked about this node's health. Any thread may call it. */
     public boolean isCheckedByAFrontDoor() {
-        return doorkeeper.isCheckedByAFrontDoor();
+        return authenticator.isCheckedByAFrontDoor();
     }
 
     /** The oldest gives way, so that callers who leave their answers unread can't pile up. */

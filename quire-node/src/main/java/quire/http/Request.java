@@ -12,7 +12,7 @@ public record Request(
         Map<String, List<String>> parameters,
         byte[] body,
         HttpAuthenticator.Pass pass,
-        RequestCancellation presence) {
+        RequestCancellation cancellation) {
     public boolean has(String name) {
         return parameters.containsKey(name);
     }

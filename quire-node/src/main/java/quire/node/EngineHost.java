@@ -75,12 +75,12 @@ final class EngineHost implements Host {
     private final long startNanos = System.nanoTime();
     private final NodeConfig config;
     private final Member self;
-    private final FatalErrorHandler fuse;
+    private final FatalErrorHandler fatalErrors;
     private final Cadence cadence = new Cadence();
     private final EngineLoop loop = new EngineLoop("engine", cadence);
     private final CatalogFile catalogFile;
     private final CatalogFile amendmentsFile;
-    private final MetadataPositionFile bookmarkFile;
+    private final MetadataPositionFile positionFile;
     private final Executor engineThread;
     private final Executor readers;
     private final Executor maintenance;
@@ -102,16 +102,16 @@ final class EngineHost implements Host {
     private final ClusterVersionFile versionFile;
     private final FolderOrigin origin;
 
-    EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fuse) throws IOException {
+    EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fatalErrors) throws IOException {
         this.config = config;
-        this.fuse = fuse;
+        this.fatalErrors = fatalErrors;
         this.catalogFile = new CatalogFile(config.data(), "catalog");
         this.amendmentsFile = new CatalogFile(config.data(), "amendments");
-        this.engineThread = fuse.guard(loop);
+        this.engineThread = fatalErrors.guard(loop);
         this.readers = threads("reader", READER_THREADS);
         this.maintenance = threads("maintenance", 1);
         this.cleanerHost = CleanerHost.of(new KafkaBatchFormat(), threads("cleaner", 1));
-        this.bookmarkFile = new MetadataPositionFile(config.data(), maintenance);
+        this.positionFile = new MetadataPositionFile(config.data(), maintenance);
         this.idleHeap = new IdleHeap(config.id(), Runtime.getRuntime()::totalMemory, System::gc);
         this.freezes = new FreezeMeter(threads("freezes", 1), FreezeMeter::frozenPartOfASecond);
         long heapBytes = Runtime.getRuntime().maxMemory();
@@ -134,8 +134,9 @@ final class EngineHost implements Host {
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.controllersFile = new KnownControllersFile(config.data());
         this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data(), lastCopiedMillis);
-        int eraAtStart = bookmarkFile.read(store.clusterId()).era();
-        this.receiver = new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fuse);
+        int eraAtStart = positionFile.read(store.clusterId()).era();
+        this.receiver =
+                new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fatalErrors);
         this.links =
                 new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
@@ -165,7 +166,7 @@ final class EngineHost implements Host {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name(name + "-", 0).daemon().factory());
         pool.prestartAllCoreThreads();
-        return fuse.guard(pool);
+        return fatalErrors.guard(pool);
     }
 
     void start(Voter localVoter, Supplier<List<NodeCondition>> frontEndFaults, KafkaServer server) throws IOException {
@@ -174,7 +175,7 @@ final class EngineHost implements Host {
         receiver.attach(localVoter);
         links.listen();
         awaitCallers(localVoter, CALLING_MILLIS / Ticks.MILLIS);
-        loop.scheduleWithFixedDelay(() -> fuse.run(this::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(() -> fatalErrors.run(this::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
         new PeriodicTask(task -> loop.schedule(task, 1, TimeUnit.SECONDS), maintenance, this::review).schedule();
     }
 
@@ -235,7 +236,7 @@ final class EngineHost implements Host {
     }
 
     void close() {
-        boolean hasStopped = loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        boolean hasStopped = loop.submit(fatalErrors::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
         links.close();
         if (hasStopped) {
             store.finishRun(engine.self().incarnation());
@@ -374,12 +375,12 @@ final class EngineHost implements Host {
 
     @Override
     public MetadataPosition savedBookmark(long clusterId) {
-        return bookmarkFile.read(clusterId);
+        return positionFile.read(clusterId);
     }
 
     @Override
-    public void saveBookmark(long clusterId, MetadataPosition bookmark) {
-        bookmarkFile.write(clusterId, bookmark);
+    public void saveBookmark(long clusterId, MetadataPosition position) {
+        positionFile.write(clusterId, position);
     }
 
     @Override
@@ -417,6 +418,6 @@ final class EngineHost implements Host {
 
     @Override
     public void fail(String reason) {
-        fuse.blow(reason);
+        fatalErrors.halt(reason);
     }
 }

@@ -8,7 +8,7 @@ import quire.model.WatchedFuture;
 import quire.model.codec.NewerFormatException;
 
 /**
- * Blows at the first failure that the node can't safely go on from. A state machine that has thrown may be in any
+ * Halts the node at the first failure that it can't safely go on from. A state machine that has thrown may be in any
  * state, whereas a restart is always safe, so nothing more is run.
  */
 final class FatalErrorHandler {
@@ -17,7 +17,7 @@ final class FatalErrorHandler {
     private final CompletableFuture<String> reason = new WatchedFuture<>();
     private volatile boolean stopped;
 
-    void blow(String why) {
+    void halt(String why) {
         reason.complete(why);
     }
 
@@ -26,7 +26,7 @@ final class FatalErrorHandler {
         stopped = true;
     }
 
-    boolean isBlown() {
+    boolean hasHalted() {
         return reason.isDone();
     }
 
@@ -35,20 +35,20 @@ final class FatalErrorHandler {
     }
 
     void run(Runnable task) {
-        if (stopped || isBlown()) {
+        if (stopped || hasHalted()) {
             return;
         }
         try {
             task.run();
         } catch (NewerFormatException e) {
-            blow(String.valueOf(e.getMessage()));
+            halt(String.valueOf(e.getMessage()));
         } catch (RuntimeException | Error e) {
             if (stopped) {
                 LOG.debug("A task was cut short by the node's stop", e);
                 return;
             }
             LOG.error("Unexpected failure on thread {}", Thread.currentThread().getName(), e);
-            blow("stopping after an internal error (" + e + "); it is safe to start the node again");
+            halt("stopping after an internal error (" + e + "); it is safe to start the node again");
         }
     }
 

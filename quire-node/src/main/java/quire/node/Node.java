@@ -72,7 +72,7 @@ public final class Node implements NodeView {
     private static final Duration LAST_USAGE = Duration.ofMillis(700);
 
     private final NodeConfig config;
-    private final FatalErrorHandler fuse = new FatalErrorHandler();
+    private final FatalErrorHandler fatalErrors = new FatalErrorHandler();
     private final @Nullable Tls tls;
     private final EngineHost host;
     private final LiveSettings liveSettings;
@@ -97,15 +97,15 @@ public final class Node implements NodeView {
             LOG.info("TLS is by {}", tls.folder().describeLibrary());
         }
         FoundFiles.flush(config.data());
-        this.host = new EngineHost(config, tls, fuse);
+        this.host = new EngineHost(config, tls, fatalErrors);
         this.liveSettings = new LiveSettings(config.settings());
         liveSettings.follow(Settings.CATCH_UP_MB_PER_SECOND, mb -> host.limitCatchUp((long) mb << 20));
-        this.voter = new Voter(config, tls, host, fuse);
+        this.voter = new Voter(config, tls, host, fatalErrors);
         this.groups = Groups.start(host.broker(), config.frontDoor());
-        this.omissionFiles = UnadvertisedBrokerFiles.keep(config.data(), groups.omissions());
+        this.omissionFiles = UnadvertisedBrokerFiles.keep(config.data(), groups.unadvertised());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(
-                kafkaConfig(), host.broker(), this::quorumView, groups.specs(), groups.omissions(), tls);
+                kafkaConfig(), host.broker(), this::quorumView, groups.specs(), groups.unadvertised(), tls);
         this.billing = new NodeBilling(config, host, kafka.accounts());
         shareQuotas(host, kafka, groups);
         Path store = config.data().resolve("store");
@@ -195,7 +195,7 @@ public final class Node implements NodeView {
 
     /** Blocks until the node can't go on, and returns why in one line. */
     public String awaitFailure() {
-        return fuse.await();
+        return fatalErrors.await();
     }
 
     /** Whether its failure was only that a read error has passed, so that a new start finds everything. */
@@ -234,7 +234,7 @@ public final class Node implements NodeView {
 
     private void await(Duration limit, Predicate<Engine> condition) {
         long deadline = System.nanoTime() + limit.toNanos();
-        while (System.nanoTime() - deadline < 0 && !fuse.isBlown()) {
+        while (System.nanoTime() - deadline < 0 && !fatalErrors.hasHalted()) {
             if (host.ask(condition::test)
                     .completeOnTimeout(false, limit.toMillis() / 4, TimeUnit.MILLISECONDS)
                     .join()) {

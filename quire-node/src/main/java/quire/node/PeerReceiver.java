@@ -29,7 +29,7 @@ final class PeerReceiver implements PeerLinks.Receiver {
     private final Store store;
     private final KnownControllersFile controllersFile;
     private final int eraAtStart;
-    private final FatalErrorHandler fuse;
+    private final FatalErrorHandler fatalErrors;
     private volatile @Nullable Voter voter;
 
     /** @param engine not asked until the links listen */
@@ -40,14 +40,14 @@ final class PeerReceiver implements PeerLinks.Receiver {
             Store store,
             KnownControllersFile controllersFile,
             int eraAtStart,
-            FatalErrorHandler fuse) {
+            FatalErrorHandler fatalErrors) {
         this.config = config;
         this.engine = engine;
         this.engineThread = engineThread;
         this.store = store;
         this.controllersFile = controllersFile;
         this.eraAtStart = eraAtStart;
-        this.fuse = fuse;
+        this.fatalErrors = fatalErrors;
     }
 
     void attach(Voter local) {
@@ -65,7 +65,7 @@ final class PeerReceiver implements PeerLinks.Receiver {
             if (message instanceof ControlMessage.Ping) {
                 toController(controller -> controller.pingedBy(from));
             }
-            fuse.run(() -> engine.get().receive(from, message));
+            fatalErrors.run(() -> engine.get().receive(from, message));
         }
     }
 
@@ -93,7 +93,7 @@ final class PeerReceiver implements PeerLinks.Receiver {
         if (local != null) {
             local.quorum().calledBy(node, clusterId);
             if (local.hasSeat() && clusterId() != 0 && clusterId != clusterId()) {
-                fuse.run(() -> engine.get().notices().onForeignCaller(node));
+                fatalErrors.run(() -> engine.get().notices().onForeignCaller(node));
             }
         }
     }
@@ -107,7 +107,7 @@ final class PeerReceiver implements PeerLinks.Receiver {
 
     @Override
     public void foreign(int node) {
-        fuse.run(() -> engine.get().onForeignNode(node));
+        fatalErrors.run(() -> engine.get().onForeignNode(node));
     }
 
     @Override
@@ -124,7 +124,7 @@ final class PeerReceiver implements PeerLinks.Receiver {
     @Override
     public ClusterState latestMetadata() {
         ClusterState own = engine.get().cluster();
-        return voter instanceof Voter local && local.state().bookmark().isAfter(own.bookmark()) ? local.state() : own;
+        return voter instanceof Voter local && local.state().position().isAfter(own.position()) ? local.state() : own;
     }
 
     /** The metadata in memory may be that of controllers which have gone back, so the saved controllers count within their era. */
@@ -146,12 +146,12 @@ final class PeerReceiver implements PeerLinks.Receiver {
 
     @Override
     public void keptOut(int node, List<Integer> controllers) {
-        fuse.run(() -> engine.get().notices().onKeptOut(node, controllers));
+        fatalErrors.run(() -> engine.get().notices().onKeptOut(node, controllers));
     }
 
     @Override
     public void keptOutBy(int node) {
-        fuse.run(() -> engine.get().notices().onKeptOutBy(node));
+        fatalErrors.run(() -> engine.get().notices().onKeptOutBy(node));
     }
 
     @Override
@@ -177,6 +177,6 @@ final class PeerReceiver implements PeerLinks.Receiver {
 
     @Override
     public void fail(String reason) {
-        fuse.blow(reason);
+        fatalErrors.halt(reason);
     }
 }

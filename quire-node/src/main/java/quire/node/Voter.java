@@ -53,8 +53,8 @@ final class Voter implements Quorum.Listener {
     private final AtomicLong steps = new AtomicLong();
     private long handOverAgainNanos = System.nanoTime();
 
-    Voter(NodeConfig config, @Nullable Tls tls, EngineHost host, FatalErrorHandler fuse) throws IOException {
-        guarded = fuse.guard(task -> thread.execute(() -> step(task)));
+    Voter(NodeConfig config, @Nullable Tls tls, EngineHost host, FatalErrorHandler fatalErrors) throws IOException {
+        guarded = fatalErrors.guard(task -> thread.execute(() -> step(task)));
         var voters = QuorumConfig.Voter.all(config.controllers());
         var self = QuorumConfig.Voter.at(config.id(), config.controllers().getOrDefault(config.id(), config.address()));
         long knownClusterId = host.clusterId();
@@ -63,7 +63,7 @@ final class Voter implements Quorum.Listener {
                 new QuorumConfig(self, config.voterFolder(), config.bindHost(), voters, clusterId, SCRUB_INTERVAL, tls),
                 new Knowledge(host),
                 this,
-                fuse::blow);
+                fatalErrors::halt);
         Settings settings = config.settings();
         var rules = new ControllerConfig(
                 PoolLayout.of(
@@ -78,11 +78,11 @@ final class Voter implements Quorum.Listener {
                 quorum,
                 host,
                 guarded,
-                fuse.guard(encoder),
+                fatalErrors.guard(encoder),
                 new IdFloors(System::currentTimeMillis, new SecureRandom()),
                 System::nanoTime));
         thread.scheduleWithFixedDelay(
-                () -> step(() -> fuse.run(controller.join()::tick)), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+                () -> step(() -> fatalErrors.run(controller.join()::tick)), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private record Knowledge(EngineHost host) implements NodeKnowledge {

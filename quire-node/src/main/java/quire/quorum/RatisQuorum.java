@@ -63,26 +63,26 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private final Seating seating;
     private final SerialListener listener;
     private final Consumer<String> onFatal;
-    private final WakeUpSignal doorbell = new WakeUpSignal();
+    private final WakeUpSignal wakeUp = new WakeUpSignal();
     private final Thread supervisor;
     private final AtomicBoolean stopping = new AtomicBoolean();
     private volatile @Nullable VoterRun running;
     private volatile String whyNotRunning = "reading the controller's log";
     private volatile boolean diverged;
     private volatile boolean leavesVoucher;
-    private final AtomicReference<KnownClusterMembers> callers;
+    private final AtomicReference<KnownClusterMembers> members;
 
     private RatisQuorum(
             QuorumConfig config,
             NodeKnowledge node,
             Listener listener,
             Consumer<String> onFatal,
-            KnownClusterMembers callers)
+            KnownClusterMembers members)
             throws IOException {
-        this.callers = new AtomicReference<>(callers);
+        this.members = new AtomicReference<>(members);
         this.config = config;
         this.onFatal = onFatal;
-        this.seating = new Seating(config, node, () -> Optional.ofNullable(running), doorbell::ring);
+        this.seating = new Seating(config, node, () -> Optional.ofNullable(running), wakeUp::ring);
         this.port = new QuorumPort(config, seating::hostsOf);
         this.listener = new SerialListener(listener, this::fatal);
         this.supervisor = Thread.ofPlatform().daemon().name("quorum").unstarted(this::supervise);
@@ -110,9 +110,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
             NodeKnowledge node,
             Listener listener,
             Consumer<String> onFatal,
-            KnownClusterMembers callers)
+            KnownClusterMembers members)
             throws IOException {
-        RatisQuorum quorum = new RatisQuorum(config, node, listener, onFatal, callers);
+        RatisQuorum quorum = new RatisQuorum(config, node, listener, onFatal, members);
         if (quorum.hasSeat()) {
             // Ratis always registers with JMX, whose start-up can overlap the rest of ours.
             Thread.ofPlatform().daemon().name("quorum-warm-up").start(ManagementFactory::getPlatformMBeanServer);
@@ -219,12 +219,12 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
 
     /** A node that belongs to a cluster takes this one for one of its controllers. */
     public void calledBy(int node, long clusterId) {
-        callers.updateAndGet(known -> known.with(node, clusterId));
+        members.updateAndGet(known -> known.with(node, clusterId));
     }
 
     /** See {@link KnownClusterMembers}. */
     public void callersHaveControllers(Map<Long, List<Controllers.Seat>> byCluster, Set<Long> hearsay) {
-        callers.updateAndGet(known -> known.withControllers(byCluster, hearsay));
+        members.updateAndGet(known -> known.withControllers(byCluster, hearsay));
     }
 
     /** For as long as its listener is stuck. A handover wouldn't do, since it could be elected again. */
@@ -233,8 +233,8 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     }
 
     public void callersHadTime() {
-        callers.updateAndGet(KnownClusterMembers::inTime);
-        doorbell.ring();
+        members.updateAndGet(KnownClusterMembers::inTime);
+        wakeUp.ring();
     }
 
     /** Never blocks. */
@@ -296,7 +296,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         if (!leavesVoucher) {
             seating.close();
         }
-        doorbell.ring();
+        wakeUp.ring();
         return first;
     }
 
@@ -307,8 +307,8 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         }
     }
 
-    private KnownClusterMembers callers() {
-        return Objects.requireNonNull(callers.get());
+    private KnownClusterMembers members() {
+        return Objects.requireNonNull(members.get());
     }
 
     private void supervise() {
@@ -338,7 +338,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private void pauseBeforeRestart() {
         Timestamp failed = Timestamp.currentTime();
         while (!stopping.get() && failed.elapsedTimeMs() < RESTART_PAUSE_MILLIS) {
-            doorbell.await(TEND_MILLIS);
+            wakeUp.await(TEND_MILLIS);
         }
     }
 
@@ -348,18 +348,18 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         if (!seating.hasSeat()) {
             listener.rewind();
             while (!stopping.get() && !seating.isOutdated()) {
-                doorbell.await(REVIEW_MILLIS);
+                wakeUp.await(REVIEW_MILLIS);
             }
             return;
         }
         QuorumConfig seated = config.among(seating.voters());
-        var keeper = new VoteGateDriver(seated, identity, this::callers);
+        var gateDriver = new VoteGateDriver(seated, identity, this::members);
         if (seating.takeAdmission()) {
-            keeper.admit();
+            gateDriver.admit();
         }
         Alarm alarm = new Alarm();
         LogEnd flushed;
-        try (VoterRun run = new VoterRun(seated, keeper, seating.links(), listener, alarm, doorbell::ring)) {
+        try (VoterRun run = new VoterRun(seated, gateDriver, seating.links(), listener, alarm, wakeUp::ring)) {
             running = run;
             try {
                 tend(run, alarm);
@@ -372,9 +372,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         }
         if (leavesVoucher) {
             alarm.throwIfRaised();
-            Voucher voucher = VoterDisk.voucher(config.directory(), keeper.identity());
+            Voucher voucher = VoterDisk.voucher(config.directory(), gateDriver.identity());
             if (voucher.logEnd().reaches(flushed)) {
-                VoucherExchange.leave(voucher, keeper, seating.links());
+                VoucherExchange.leave(voucher, gateDriver, seating.links());
             }
         }
     }
@@ -409,7 +409,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
                 LOG.info("Controller {} can't vote yet: {}", config.nodeId(), wait);
                 loggedWait = wait;
             }
-            doorbell.await(TEND_MILLIS);
+            wakeUp.await(TEND_MILLIS);
         }
     }
 
@@ -420,7 +420,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         @Override
         public void restart(String why) {
             reason.compareAndSet(null, why);
-            doorbell.ring();
+            wakeUp.ring();
         }
 
         @Override

@@ -20,6 +20,6 @@ class FatalErrorHandlerTest {
             throw new UncheckedIOException(new ClosedChannelException());
         });
 
-        assertThat(handler.isBlown()).isEqualTo(!stops);
+        assertThat(handler.hasHalted()).isEqualTo(!stops);
     }
 }

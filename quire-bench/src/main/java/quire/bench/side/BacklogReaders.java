@@ -27,12 +27,12 @@ final class BacklogReaders extends SideLoad {
             var partition =
                     new RemotePartition(this, layout.topic(layout.tenantOf(id)).name(), layout.indexInTopic(id), id);
             spawn(() -> {
-                try (RequestSender caller = shared.newCaller()) {
-                    long offset = partition.offset(caller, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-                    long end = partition.offset(caller, ListOffsetsRequest.LATEST_TIMESTAMP);
+                try (RequestSender sender = shared.newCaller()) {
+                    long offset = partition.offset(sender, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+                    long end = partition.offset(sender, ListOffsetsRequest.LATEST_TIMESTAMP);
                     Pause.until(measureFrom);
                     while (offset < end && running()) {
-                        offset = partition.read(caller, offset);
+                        offset = partition.read(sender, offset);
                     }
                     if (offset < end) {
                         count("stillBehind", 1);

@@ -101,7 +101,7 @@ final class GroupCommits extends SideLoad {
         private final Cluster.Topic topic;
         private final List<Integer> partitions;
         private final int shard;
-        private final RequestSender caller;
+        private final RequestSender sender;
         private final RequestSender finder;
         private @Nullable InetSocketAddress coordinator;
         private long committed = -1;
@@ -111,7 +111,7 @@ final class GroupCommits extends SideLoad {
             topic = topicOf(number);
             id = idOf(number);
             shard = Utils.abs(id.hashCode()) % callersByShard.size();
-            caller = callersByShard.get(shard);
+            sender = callersByShard.get(shard);
             partitions = IntStream.range(0, topic.partitions()).boxed().toList();
         }
 
@@ -120,7 +120,7 @@ final class GroupCommits extends SideLoad {
             var request = new OffsetFetchRequestData()
                     .setGroups(
                             List.of(new OffsetFetchRequestGroup().setGroupId(id).setTopics(List.of(asked))));
-            var offsets = retry(node -> caller.call(node, request, new OffsetFetchResponseData())
+            var offsets = retry(node -> sender.call(node, request, new OffsetFetchResponseData())
                             .map(response -> response.groups().getFirst())
                             .filter(group -> ErrorCodes.succeeded(group.errorCode(), "read the offsets of " + id))
                             .map(group -> group.topics().getFirst().partitions())
@@ -146,7 +146,7 @@ final class GroupCommits extends SideLoad {
                     .setGroupId(id)
                     .setTopics(List.of(
                             new OffsetCommitRequestTopic().setName(topic.name()).setPartitions(offsets)));
-            retry(node -> caller.call(node, request, new OffsetCommitResponseData())
+            retry(node -> sender.call(node, request, new OffsetCommitResponseData())
                     .filter(response -> response.topics().getFirst().partitions().stream()
                             .allMatch(answer -> ErrorCodes.succeeded(answer.errorCode(), "commit for " + id))));
             committed++;

@@ -84,11 +84,11 @@ final class IdleGroups extends SideLoad {
         }
 
         void run() {
-            try (var caller = new RequestSender(loop, identity, shared.workload.requestTimeout)) {
+            try (var sender = new RequestSender(loop, identity, shared.workload.requestTimeout)) {
                 MetadataResponseTopic described = startPolls();
                 while (running()) {
                     var member = new LoneMember(
-                            IdleGroups.this, caller, ClientIdentity.namesOf(identity), groupId, described, isClassic);
+                            IdleGroups.this, sender, ClientIdentity.namesOf(identity), groupId, described, isClassic);
                     boolean stayed = member.join() && stay(member);
                     member.leave();
                     if (!stayed) {

@@ -50,7 +50,7 @@ final class LoneMember {
     private static final String ASSIGNOR = "range";
 
     private final SideLoad load;
-    private final RequestSender caller;
+    private final RequestSender sender;
     private final NameStyle names;
     private final String groupId;
     private final MetadataResponseTopic topic;
@@ -63,13 +63,13 @@ final class LoneMember {
 
     LoneMember(
             SideLoad load,
-            RequestSender caller,
+            RequestSender sender,
             NameStyle names,
             String groupId,
             MetadataResponseTopic topic,
             boolean isClassic) {
         this.load = load;
-        this.caller = caller;
+        this.sender = sender;
         this.names = names;
         this.groupId = groupId;
         this.topic = topic;
@@ -217,7 +217,7 @@ final class LoneMember {
             if (coordinator == null) {
                 coordinator = load.shared.cluster.coordinatorOf(groupId);
             }
-            Optional<T> answer = caller.call(coordinator, request, empty.get())
+            Optional<T> answer = sender.call(coordinator, request, empty.get())
                     .filter(given -> !(Errors.forCode((short) errorCode.applyAsInt(given))
                                     .exception()
                             instanceof RetriableException));

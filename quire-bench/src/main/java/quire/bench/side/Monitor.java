@@ -26,16 +26,16 @@ final class Monitor extends SideLoad {
 
     @Override
     void begin(long measureFrom) {
-        RequestSender caller = shared.newCaller();
+        RequestSender sender = shared.newCaller();
         spawn(() -> {
             for (long due = measureFrom; awaitDue(due); due += intervalNanos) {
-                sweep(caller);
+                sweep(sender);
                 done(due);
             }
         });
     }
 
-    private void sweep(RequestSender caller) {
+    private void sweep(RequestSender sender) {
         MetadataResponseData metadata = shared.cluster.metadata(null);
         var brokers = Cluster.brokersOf(metadata);
         for (long timestamp : List.of(ListOffsetsRequest.EARLIEST_TIMESTAMP, ListOffsetsRequest.LATEST_TIMESTAMP)) {
@@ -43,7 +43,7 @@ final class Monitor extends SideLoad {
                 requestsByLeader(metadata, timestamp).forEach((leader, request) -> {
                     InetSocketAddress broker = brokers.get(leader);
                     if (broker != null) {
-                        everyBrokerAtOnce.execute(() -> caller.call(broker, request, new ListOffsetsResponseData())
+                        everyBrokerAtOnce.execute(() -> sender.call(broker, request, new ListOffsetsResponseData())
                                 .ifPresent(this::countAnswers));
                     }
                 });

@@ -48,12 +48,12 @@ final class Neighbour extends SideLoad {
     private void fill(long messagesEach) {
         for (int i = 0; i < partitions.size(); i++) {
             RemotePartition partition = partitions.get(i);
-            RequestSender caller = clients.get(i % clients.size());
+            RequestSender sender = clients.get(i % clients.size());
             spawn(() -> {
-                long held = partition.offset(caller, ListOffsetsRequest.LATEST_TIMESTAMP)
-                        - partition.offset(caller, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+                long held = partition.offset(sender, ListOffsetsRequest.LATEST_TIMESTAMP)
+                        - partition.offset(sender, ListOffsetsRequest.EARLIEST_TIMESTAMP);
                 for (; held < messagesEach; held += largeBatch) {
-                    append(partition, caller, largeBatch, shared.payloads);
+                    append(partition, sender, largeBatch, shared.payloads);
                 }
             });
         }
@@ -63,16 +63,16 @@ final class Neighbour extends SideLoad {
     @Override
     void begin(long measureFrom) {
         var tiny = new Payloads(shared.workload.seed, 0, TINY_BYTES);
-        for (RequestSender caller : clients) {
+        for (RequestSender sender : clients) {
             for (int i = 0; i < (noise == SideOptions.Noise.TINY ? TINY_IN_FLIGHT : LARGE_IN_FLIGHT); i++) {
                 spawn(() -> {
                     while (running()) {
                         RemotePartition partition =
                                 partitions.get(ThreadLocalRandom.current().nextInt(partitions.size()));
                         switch (noise) {
-                            case FLOOD -> append(partition, caller, largeBatch, shared.payloads);
-                            case TINY -> append(partition, caller, 1, tiny);
-                            case REPLAY -> replay(partition, caller);
+                            case FLOOD -> append(partition, sender, largeBatch, shared.payloads);
+                            case TINY -> append(partition, sender, 1, tiny);
+                            case REPLAY -> replay(partition, sender);
                         }
                     }
                 });
@@ -80,21 +80,21 @@ final class Neighbour extends SideLoad {
         }
     }
 
-    private void append(RemotePartition partition, RequestSender caller, int messages, Payloads payloads) {
+    private void append(RemotePartition partition, RequestSender sender, int messages, Payloads payloads) {
         long start = System.nanoTime();
         ErrorCodes.endRunIfFatal(
-                partition.append(caller, BatchBuilder.Stamp.NONE, messages, payloads),
+                partition.append(sender, BatchBuilder.Stamp.NONE, messages, payloads),
                 "write the neighbour's messages");
         count("messagesWritten", messages);
         done(start);
     }
 
-    private void replay(RemotePartition partition, RequestSender caller) {
-        long end = partition.offset(caller, ListOffsetsRequest.LATEST_TIMESTAMP);
-        for (long offset = partition.offset(caller, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    private void replay(RemotePartition partition, RequestSender sender) {
+        long end = partition.offset(sender, ListOffsetsRequest.LATEST_TIMESTAMP);
+        for (long offset = partition.offset(sender, ListOffsetsRequest.EARLIEST_TIMESTAMP);
                 offset < end && running(); ) {
             long start = System.nanoTime();
-            offset = partition.read(caller, offset);
+            offset = partition.read(sender, offset);
             done(start);
         }
     }

@@ -35,12 +35,12 @@ final class ProducerChurn extends SideLoad {
         List<RequestSender> callers =
                 Stream.generate(shared::newCaller).limit(CLIENTS).toList();
         for (int thread = 0; thread < THREADS; thread++) {
-            RequestSender caller = callers.get(thread % CLIENTS);
+            RequestSender sender = callers.get(thread % CLIENTS);
             spawn(() -> {
                 for (long visitor; awaitDue(start + Math.round((visitor = visitors.getAndIncrement()) * gapNanos)); ) {
                     write(
                             partitions.get((int) (visitor % partitions.size())),
-                            caller,
+                            sender,
                             shared.cluster.newProducerId(),
                             0);
                     count("producers", 1);
@@ -57,9 +57,9 @@ final class ProducerChurn extends SideLoad {
         }));
     }
 
-    private void write(RemotePartition partition, RequestSender caller, long producerId, int sequence) {
+    private void write(RemotePartition partition, RequestSender sender, long producerId, int sequence) {
         Errors error =
-                partition.append(caller, new BatchBuilder.Stamp(producerId, (short) 0, sequence), 1, shared.payloads);
+                partition.append(sender, new BatchBuilder.Stamp(producerId, (short) 0, sequence), 1, shared.payloads);
         if (error != Errors.NONE) {
             violation((sequence == 0 ? "newProducer " : "liveProducer ") + error);
         }

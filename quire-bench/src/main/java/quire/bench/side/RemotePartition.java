@@ -61,10 +61,10 @@ final class RemotePartition {
     }
 
     /** Returns NONE, or the error that there is no point in retrying. */
-    Errors append(RequestSender caller, BatchBuilder.Stamp stamp, int count, Payloads payloads) {
+    Errors append(RequestSender sender, BatchBuilder.Stamp stamp, int count, Payloads payloads) {
         long unique = ThreadLocalRandom.current().nextLong();
         BatchBuilder.Values values = (i, out) -> payloads.put(out, payloadKey, i, unique);
-        return retry(via -> caller.<ProduceResponseData, Errors>exchange(
+        return retry(via -> sender.<ProduceResponseData, Errors>exchange(
                         via.leader,
                         (connection, reply) -> ProduceBody.send(
                                 connection,
@@ -82,7 +82,7 @@ final class RemotePartition {
     }
 
     /** @param timestamp ListOffsets' mark for the earliest or the latest */
-    long offset(RequestSender caller, long timestamp) {
+    long offset(RequestSender sender, long timestamp) {
         var request = new ListOffsetsRequestData()
                 .setReplicaId(-1)
                 .setTopics(List.of(new ListOffsetsTopic()
@@ -90,14 +90,14 @@ final class RemotePartition {
                         .setPartitions(List.of(new ListOffsetsPartition()
                                 .setPartitionIndex(index)
                                 .setTimestamp(timestamp)))));
-        return retry(via -> caller.call(via.leader, request, new ListOffsetsResponseData())
+        return retry(via -> sender.call(via.leader, request, new ListOffsetsResponseData())
                 .map(response -> response.topics().getFirst().partitions().getFirst())
                 .filter(answer -> ErrorCodes.succeeded(answer.errorCode(), "list the offsets of " + topic))
                 .map(ListOffsetsPartitionResponse::offset));
     }
 
     /** Fetches once, checks what comes, and returns the next offset. */
-    long read(RequestSender caller, long offset) {
+    long read(RequestSender sender, long offset) {
         return retry(via -> {
             var wanted = new FetchPartition()
                     .setPartition(index)
@@ -107,7 +107,7 @@ final class RemotePartition {
                     .setMaxWaitMs((int) load.shared.workload.fetchWait.toMillis())
                     .setMinBytes(1)
                     .setTopics(List.of(new FetchTopic().setTopicId(via.topicId).setPartitions(List.of(wanted))));
-            return caller.<FetchResponseData, Optional<Long>>exchange(
+            return sender.<FetchResponseData, Optional<Long>>exchange(
                             via.leader,
                             (connection, reply) -> connection.send(request, new FetchResponseData(), reply),
                             response -> check(response, offset))

@@ -35,13 +35,13 @@ public final class Cluster {
 
     public record Topic(String name, int partitions, Duration retention) {}
 
-    private final RequestSender caller;
+    private final RequestSender sender;
     private final Duration patience;
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<InetSocketAddress> addresses;
 
-    public Cluster(RequestSender caller, List<InetSocketAddress> bootstrap, Duration patience) {
-        this.caller = caller;
+    public Cluster(RequestSender sender, List<InetSocketAddress> bootstrap, Duration patience) {
+        this.sender = sender;
         this.addresses = bootstrap;
         this.patience = patience;
     }
@@ -54,7 +54,7 @@ public final class Cluster {
         var apis = retry(
                         "reach " + addresses,
                         Duration.ofSeconds(10),
-                        broker -> caller.call(broker, hello, new ApiVersionsResponseData()))
+                        broker -> sender.call(broker, hello, new ApiVersionsResponseData()))
                 .apiKeys();
         for (ApiKeys api : Versions.SPOKEN.keySet()) {
             var offered = apis.find(api.id);
@@ -74,7 +74,7 @@ public final class Cluster {
         return retry(
                 "read metadata",
                 patience,
-                broker -> caller.call(broker, request, new MetadataResponseData())
+                broker -> sender.call(broker, request, new MetadataResponseData())
                         .filter(answer -> !answer.brokers().isEmpty()));
     }
 
@@ -109,7 +109,7 @@ public final class Cluster {
             retry(
                     "create topics",
                     patience,
-                    broker -> caller.call(broker, createRequest(batch.values()), new CreateTopicsResponseData())
+                    broker -> sender.call(broker, createRequest(batch.values()), new CreateTopicsResponseData())
                             .filter(answer -> {
                                 for (var result : answer.topics()) {
                                     Errors error = Errors.forCode(result.errorCode());
@@ -151,13 +151,13 @@ public final class Cluster {
         return retry(
                         "get a producer id",
                         patience,
-                        broker -> caller.call(broker, request, new InitProducerIdResponseData())
+                        broker -> sender.call(broker, request, new InitProducerIdResponseData())
                                 .filter(answer -> ErrorCodes.succeeded(answer.errorCode(), "get a producer id")))
                 .producerId();
     }
 
     public InetSocketAddress coordinatorOf(String group) {
-        return coordinatorOf(group, caller);
+        return coordinatorOf(group, sender);
     }
 
     /** Asks on a client's own connections. */

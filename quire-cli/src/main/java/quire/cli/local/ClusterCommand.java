@@ -188,7 +188,7 @@ public final class ClusterCommand {
         Folder folder;
 
         @Mixin
-        ClusterWait patience;
+        ClusterWait clusterWait;
 
         @Mixin
         Output output;
@@ -213,13 +213,13 @@ public final class ClusterCommand {
 
         private void restart(LocalNode node, LocalCluster cluster, ClusterApi api) {
             long start = System.nanoTime();
-            SafeToStopCommand.await(node.id(), api, patience);
+            SafeToStopCommand.await(node.id(), api, clusterWait);
             if (!node.stop()) {
                 throw new CommandFailure("node " + node.id() + " had to be killed; see "
                         + cluster.layout().log(node.id()));
             }
             node.start();
-            cluster.awaitReady(List.of(node), patience.timeout());
+            cluster.awaitReady(List.of(node), clusterWait.timeout());
             System.err.printf("Node %d is back after %.1f s.%n", node.id(), (System.nanoTime() - start) / 1e9);
         }
     }

@@ -33,7 +33,7 @@ public final class DecommissionCommand implements Runnable {
     boolean detach;
 
     @Mixin
-    ClusterWait patience;
+    ClusterWait clusterWait;
 
     @Mixin
     ClusterApi api;
@@ -50,7 +50,11 @@ public final class DecommissionCommand implements Runnable {
             return;
         }
         Optional<ClusterReport.Node> after = api.awaitDuty(
-                        id, Duty.DECOMMISSION, "to be drained", patience, cluster -> progress(cluster, before.holds()))
+                        id,
+                        Duty.DECOMMISSION,
+                        "to be drained",
+                        clusterWait,
+                        cluster -> progress(cluster, before.holds()))
                 .node(id);
         boolean isController = after.map(ClusterReport.Node::controller).orElse(false);
         NodeStatusReport own = after.map(ClusterReport.Node::report).orElse(null);

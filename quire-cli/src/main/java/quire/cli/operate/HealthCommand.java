@@ -32,7 +32,7 @@ public final class HealthCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ClusterReport cluster = waiting.isWanted()
-                ? waiting.patience.await("the cluster to be healthy", api::cluster, ClusterReport::problems)
+                ? waiting.clusterWait.await("the cluster to be healthy", api::cluster, ClusterReport::problems)
                 : api.cluster();
         output.print(new Verdict(cluster.health(), cluster.problems()), () -> verdict(cluster));
         return cluster.health() == ClusterReport.Health.HEALTHY ? 0 : CommandFailure.FAILED;

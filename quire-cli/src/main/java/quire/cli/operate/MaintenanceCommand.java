@@ -32,7 +32,7 @@ public final class MaintenanceCommand {
         Output output;
 
         void await(Duty duty, String goal, Function<ClusterReport.Node, List<String>> inTheWay) {
-            api.awaitDuty(id, duty, goal, waiting.patience, cluster -> inTheWay.apply(ClusterApi.node(id, cluster)));
+            api.awaitDuty(id, duty, goal, waiting.clusterWait, cluster -> inTheWay.apply(ClusterApi.node(id, cluster)));
         }
 
         void print(Duty duty, String forPeople) {
@@ -50,7 +50,7 @@ public final class MaintenanceCommand {
             api.setDuty(id, Duty.MAINTENANCE);
             if (waiting.isWanted()) {
                 await(Duty.MAINTENANCE, "to hand over", Enable::duties);
-                SafeToStopCommand.await(id, api, waiting.patience);
+                SafeToStopCommand.await(id, api, waiting.clusterWait);
             }
             print(
                     Duty.MAINTENANCE,

@@ -30,7 +30,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        StopCheck check = waiting.isWanted() ? await(node, api, waiting.patience) : api.safeToStop(node);
+        StopCheck check = waiting.isWanted() ? await(node, api, waiting.clusterWait) : api.safeToStop(node);
         output.print(
                 check,
                 () -> "Node " + node
@@ -40,7 +40,8 @@ public final class SafeToStopCommand implements Callable<Integer> {
         return check.safe() ? 0 : CommandFailure.FAILED;
     }
 
-    public static StopCheck await(int node, ClusterApi api, ClusterWait patience) {
-        return patience.await("node " + node + " to be safe to stop", () -> api.safeToStop(node), StopCheck::reasons);
+    public static StopCheck await(int node, ClusterApi api, ClusterWait clusterWait) {
+        return clusterWait.await(
+                "node " + node + " to be safe to stop", () -> api.safeToStop(node), StopCheck::reasons);
     }
 }

@@ -25,7 +25,7 @@ final class SetControllersCommand implements Runnable {
     String list = "";
 
     @Mixin
-    ClusterWait patience;
+    ClusterWait clusterWait;
 
     @Mixin
     ClusterApi api;
@@ -38,7 +38,7 @@ final class SetControllersCommand implements Runnable {
         List<Integer> chosen = ControllerList.parse(list);
         api.setControllers(chosen);
         ClusterReport cluster =
-                patience.await("the controllers to change", api::cluster, report -> obstacles(report, chosen));
+                clusterWait.await("the controllers to change", api::cluster, report -> obstacles(report, chosen));
         output.print(Map.of("controllers", idsIn(cluster)), () -> "The controllers are nodes " + idsIn(cluster) + ".");
     }
 

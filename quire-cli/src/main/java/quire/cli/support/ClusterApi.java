@@ -69,7 +69,7 @@ public final class ClusterApi {
                 .findFirst();
     }
 
-    /** @param patience for a first question, so that a frozen node needn't cost the whole timeout */
+    /** @param clusterWait for a first question, so that a frozen node needn't cost the whole timeout */
     private Optional<ClusterReport> accountOf(ClusterReport.Node node, Duration patience) {
         try {
             Address address = Bootstrap.parse(node.address());
@@ -107,9 +107,9 @@ public final class ClusterApi {
             int id,
             NodeInfo.Duty duty,
             String goal,
-            ClusterWait patience,
+            ClusterWait clusterWait,
             Function<ClusterReport, List<String>> inTheWay) {
-        return patience.await("node " + id + " " + goal, this::cluster, cluster -> {
+        return clusterWait.await("node " + id + " " + goal, this::cluster, cluster -> {
             if (!cluster.current()) {
                 return List.of("no controller answers node " + cluster.askedNode());
             }

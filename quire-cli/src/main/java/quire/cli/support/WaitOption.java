@@ -9,9 +9,9 @@ public final class WaitOption {
     boolean flag;
 
     @Mixin
-    public ClusterWait patience;
+    public ClusterWait clusterWait;
 
     public boolean isWanted() {
-        return flag || patience.isLimited();
+        return flag || clusterWait.isLimited();
     }
 }

@@ -141,7 +141,7 @@ public final class Engine implements Broker {
 
     public BrokerStatus status() {
         return node.status.report(
-                node.cluster.topology(), node.cluster.audit(), node.journals.all(), node.givenUp, node.services);
+                node.cluster.topology(), node.cluster.audit(), node.journals.all(), node.quarantined, node.services);
     }
 
     @Override
@@ -213,17 +213,17 @@ public final class Engine implements Broker {
 
     @Override
     public CompletableFuture<List<AdminResult>> administer(
-            List<AdminCommand> commands, long timeoutMillis, RequestCancellation presence) {
+            List<AdminCommand> commands, long timeoutMillis, RequestCancellation cancellation) {
         if (commands.stream().anyMatch(TopicDeletions::takesTopicsWithATenant)) {
-            return onEngine(result -> node.deletions.delete(commands, timeoutMillis, presence, result::complete));
+            return onEngine(result -> node.deletions.delete(commands, timeoutMillis, cancellation, result::complete));
         }
-        return onEngine(result -> node.admin.call(commands, timeoutMillis, presence, result::complete));
+        return onEngine(result -> node.admin.call(commands, timeoutMillis, cancellation, result::complete));
     }
 
     @Override
     public CompletableFuture<List<AdminResult>> deleteTopics(
-            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation presence) {
-        return onEngine(result -> node.deletions.delete(commands, timeoutMillis, presence, result::complete));
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation) {
+        return onEngine(result -> node.deletions.delete(commands, timeoutMillis, cancellation, result::complete));
     }
 
     @Override

@@ -31,7 +31,7 @@ import quire.storage.Replica;
 
 /** Connects the parts of a new leader. */
 final class LeaderRoleAssembler implements LeaderRoleFactory {
-    private final ReplicationContext surroundings;
+    private final ReplicationContext context;
     private final Host host;
     private final Catalog catalog;
     private final WritePathFactory writePaths;
@@ -44,7 +44,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
     private final Broker.Listener listeners;
 
     LeaderRoleAssembler(
-            ReplicationContext surroundings,
+            ReplicationContext context,
             Host host,
             Catalog catalog,
             WritePathFactory writePaths,
@@ -55,7 +55,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
             ReadBarrier barrier,
             LedJournals led,
             Broker.Listener listeners) {
-        this.surroundings = surroundings;
+        this.context = context;
         this.host = host;
         this.catalog = catalog;
         this.writePaths = writePaths;
@@ -71,8 +71,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
     @Override
     public LeaderRole create(LocalJournal journal, Runnable settleSoon) {
         var takeover = new TakeoverTimer(journal, host::elapsedNanos, telemetry);
-        var leader =
-                new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
+        var leader = new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), context);
         var proofs = new LeadershipProofs(journal.replica().committedEnd(), barrier::nextMoment);
         var log = new LeaderLog(
                 leader,

@@ -76,7 +76,7 @@ final class NodeAssembler {
     final TopicDeletions deletions;
     final ProducerIds producerIds;
     final WriteDispatcher writes;
-    final QuarantinedReplicas givenUp;
+    final QuarantinedReplicas quarantined;
     final HostedJournals journals;
     final FollowedJournals followed;
     final MetadataFeed feed;
@@ -137,14 +137,14 @@ final class NodeAssembler {
         var detachedReads = new DetachedReads(evicted.resultsBytes());
         var history = new HistoryReader(self, host, localPieces, backlogReads, evicted, cluster, calls);
 
-        givenUp = new QuarantinedReplicas(store, new Salvage(store, catalog));
+        quarantined = new QuarantinedReplicas(store, new Salvage(store, catalog));
         var quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
         var hotWindow = InFlightWindow.forHotJournals(config.windowBytes());
         var spaceAdmission = new SpaceAdmission(
                 self,
                 cluster,
                 journal -> cluster.topology().journal(journal).inSync().contains(config.self())
-                                && !givenUp.contains(journal)
+                                && !quarantined.contains(journal)
                         ? store.replica(journal).state()
                         : null,
                 journal ->
@@ -198,13 +198,22 @@ final class NodeAssembler {
                 scheduler,
                 telemetry,
                 services);
-        journals =
-                new HostedJournals(config, store, givenUp, catalog, assembler::create, writes, scheduler, host::fail);
+        journals = new HostedJournals(
+                config, store, quarantined, catalog, assembler::create, writes, scheduler, host::fail);
         store.listen(journals);
 
         var cache = new CatalogCache(cluster, store::space, maintenance, host);
         feed = new MetadataFeed(
-                config, cluster, store, givenUp::add, host, messenger, cache, telemetry, services, this::onMetadata);
+                config,
+                cluster,
+                store,
+                quarantined::add,
+                host,
+                messenger,
+                cache,
+                telemetry,
+                services,
+                this::onMetadata);
         var neighbours = new NeighbourProbes(self, host, cluster::topology, host::elapsedNanos);
         var vitals = new VitalsMonitor(host, cluster, store, neighbours, delays, journals);
         heartbeat = new HeartbeatResponder(

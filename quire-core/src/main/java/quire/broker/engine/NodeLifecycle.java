@@ -70,7 +70,7 @@ final class NodeLifecycle implements NodeService {
 
     /** A journal whose old replica has been set aside can be hosted again. */
     void resumeQuarantined() {
-        if (node.givenUp.tick()) {
+        if (node.quarantined.tick()) {
             alignJournals();
         }
     }

@@ -104,7 +104,7 @@ final class NodeStatusTracker implements NodeService {
             Topology topology,
             PieceAudit audit,
             Collection<HostedJournal> journals,
-            QuarantinedReplicas givenUp,
+            QuarantinedReplicas quarantined,
             NodeServices services) {
         List<BrokerStatus.ReplicaStatus> replicas = journals.stream()
                 .map(HostedJournal::status)
@@ -115,11 +115,11 @@ final class NodeStatusTracker implements NodeService {
                 Stream.concat(
                                 Stream.concat(
                                         Stream.concat(notices.rejections().stream(), services.reasonsNotReady()),
-                                        givenUp.journals().isEmpty()
+                                        quarantined.journals().isEmpty()
                                                 ? Stream.empty()
-                                                : Stream.of(
-                                                        "setting aside the messages that journals " + givenUp.journals()
-                                                                + " have given up, which takes free disk space")),
+                                                : Stream.of("setting aside the messages that journals "
+                                                        + quarantined.journals()
+                                                        + " have given up, which takes free disk space")),
                                 Readiness.reasonsAgainst(
                                         state,
                                         topology.node(self),
@@ -128,7 +128,7 @@ final class NodeStatusTracker implements NodeService {
                                         leadershipWait.isUnderWay(topology))
                                         .stream())
                         .toList(),
-                Stream.of(notices.warnings().stream(), givenUp.warnings().stream(), services.warnings())
+                Stream.of(notices.warnings().stream(), quarantined.warnings().stream(), services.warnings())
                         .flatMap(each -> each)
                         .toList(),
                 space,
@@ -137,6 +137,6 @@ final class NodeStatusTracker implements NodeService {
                 moves.report(),
                 telemetry.busiestTenants(),
                 telemetry.timeline().events(nanos.getAsLong()),
-                givenUp.hasAnyLog());
+                quarantined.hasAnyLog());
     }
 }

@@ -20,7 +20,7 @@ public final class FollowerRole {
     private static final int ROUND_GAP_TICKS = 2 * Ticks.PER_SECOND;
 
     private final LocalJournal journal;
-    private final ReplicationContext surroundings;
+    private final ReplicationContext context;
     private final CatchUpBudget budget;
     private final Supplier<RangePuller> pullers;
     private final KeptCopies kept;
@@ -31,12 +31,12 @@ public final class FollowerRole {
 
     public FollowerRole(
             LocalJournal journal,
-            ReplicationContext surroundings,
+            ReplicationContext context,
             CatchUpBudget budget,
             Supplier<RangePuller> pullers,
             KeptCopies kept) {
         this.journal = journal;
-        this.surroundings = surroundings;
+        this.context = context;
         this.budget = budget;
         this.pullers = pullers;
         this.kept = kept;
@@ -49,7 +49,7 @@ public final class FollowerRole {
     }
 
     private JournalFollower beginEpoch() {
-        var begun = new JournalFollower(journal.row(), journal.replica(), journal.clock(), surroundings);
+        var begun = new JournalFollower(journal.row(), journal.replica(), journal.clock(), context);
         // The leader's probe may have come before this node knew of the epoch.
         begun.describeLog();
         return begun;
@@ -72,8 +72,8 @@ public final class FollowerRole {
             case ReplicationMessage.Probe _ -> follower.describeLog();
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
-                catchUp = new CatchUp(
-                        journal, surroundings, budget, pullers.get(), kept, ticksSinceRound >= ROUND_GAP_TICKS);
+                catchUp =
+                        new CatchUp(journal, context, budget, pullers.get(), kept, ticksSinceRound >= ROUND_GAP_TICKS);
                 catchUp.proceed();
             }
             default -> {}
@@ -120,7 +120,7 @@ public final class FollowerRole {
     }
 
     private boolean isLeftOutFull() {
-        return surroundings.isDiskFull() && !journal.row().inSync().contains(journal.self());
+        return context.isDiskFull() && !journal.row().inSync().contains(journal.self());
     }
 
     /**
@@ -134,7 +134,7 @@ public final class FollowerRole {
     private void pollForTrims() {
         // Each answer is a whole state.
         if (trimPoll.tick(missesTrims() && (isLeftOutFull() || !budget.isHeapOverfull(journal.id())))) {
-            surroundings.send(
+            context.send(
                     journal.row().leader(),
                     new CopyMessage.WantState(journal.id(), journal.row().lossEpoch()));
         }

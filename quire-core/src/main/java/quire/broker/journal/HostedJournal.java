@@ -23,7 +23,7 @@ public final class HostedJournal {
     private final RoleSwitch roles;
     private final ReplicaRepair repair;
     private final CopySource copySource;
-    private final ReplicationContext surroundings;
+    private final ReplicationContext context;
     private final Telemetry telemetry;
     private final LongSupplier nanos;
 
@@ -32,14 +32,14 @@ public final class HostedJournal {
             RoleSwitch roles,
             ReplicaRepair repair,
             CopySource copySource,
-            ReplicationContext surroundings,
+            ReplicationContext context,
             Telemetry telemetry,
             LongSupplier nanos) {
         this.journal = journal;
         this.roles = roles;
         this.repair = repair;
         this.copySource = copySource;
-        this.surroundings = surroundings;
+        this.context = context;
         this.telemetry = telemetry;
         this.nanos = nanos;
     }
@@ -88,7 +88,7 @@ public final class HostedJournal {
         }
         switch (message) {
             case CopyMessage.WantState _ ->
-                surroundings.send(
+                context.send(
                         from.node(),
                         new CopyMessage.State(
                                 id(),

@@ -42,7 +42,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
     private final int self;
     private final int partitionsPerTurn;
     private final Store store;
-    private final QuarantinedReplicas givenUp;
+    private final QuarantinedReplicas quarantined;
     private final Catalog catalog;
     private final Function<JournalRow, HostedJournal> factory;
     private final WriteDispatcher writes;
@@ -57,7 +57,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
     public HostedJournals(
             EngineConfig config,
             Store store,
-            QuarantinedReplicas givenUp,
+            QuarantinedReplicas quarantined,
             Catalog catalog,
             Function<JournalRow, HostedJournal> factory,
             WriteDispatcher writes,
@@ -66,7 +66,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
         this.self = config.self().node();
         this.partitionsPerTurn = config.partitionsPerTurn();
         this.store = store;
-        this.givenUp = givenUp;
+        this.quarantined = quarantined;
         this.catalog = catalog;
         this.factory = factory;
         this.writes = writes;
@@ -85,7 +85,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
 
     /** Only for a node that is registered, whose table is then newer than its disk. */
     public void align(Topology topology, int era) {
-        givenUp.resumeShelved();
+        quarantined.resumeShelved();
         hasMoreToHost = false;
         long newPartitions = 0;
         Set<Integer> onDisk = Set.copyOf(store.journals());
@@ -93,7 +93,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
         store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::giveUp);
         for (JournalRow row : topology.journals()) {
             boolean belongsHere = row.replicas().contains(self);
-            if (onDisk.contains(row.id()) && !givenUp.contains(row.id())) {
+            if (onDisk.contains(row.id()) && !quarantined.contains(row.id())) {
                 // A log from before the metadata was lost may never have been compared with the chosen one.
                 if (predatesLoss(row) || (!belongsHere && lastEpochOf(row) < era) || wasReplacedUnseen(row)) {
                     giveUp(row.id());
@@ -106,7 +106,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
             HostedJournal journal = hosted.get(row.id());
             if (journal != null) {
                 journal.onMetadata(row);
-            } else if (belongsHere && !givenUp.contains(row.id())) {
+            } else if (belongsHere && !quarantined.contains(row.id())) {
                 // Features go through all of a new replica's partitions.
                 if (newPartitions >= partitionsPerTurn) {
                     hasMoreToHost = true;
@@ -164,7 +164,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
             if (away.node() == self
                     && !hasFollowedSince
                     && away.goesFurther(end)
-                    && givenUp.addTail(
+                    && quarantined.addTail(
                             row.id(),
                             end.epoch() == away.chosen().epoch() ? away.chosen().end() : 0)) {
                 leave(row.id());
@@ -179,7 +179,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
 
     private void giveUp(int id) {
         leave(id);
-        givenUp.add(id);
+        quarantined.add(id);
     }
 
     private void drop(int id) {

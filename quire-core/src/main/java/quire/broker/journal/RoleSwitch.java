@@ -24,7 +24,7 @@ public final class RoleSwitch {
     private static final int REPORT_TICKS = 3;
 
     private final LocalJournal journal;
-    private final ReplicationContext surroundings;
+    private final ReplicationContext context;
     private final LeaderRoleFactory leaders;
     private final Supplier<FollowerRole> followers;
     private final WriteSuccession succession;
@@ -39,14 +39,14 @@ public final class RoleSwitch {
 
     public RoleSwitch(
             LocalJournal journal,
-            ReplicationContext surroundings,
+            ReplicationContext context,
             LeaderRoleFactory leaders,
             Supplier<FollowerRole> followers,
             WriteSuccession succession,
             Telemetry telemetry,
             SendScheduler scheduler) {
         this.journal = journal;
-        this.surroundings = surroundings;
+        this.context = context;
         this.leaders = leaders;
         this.followers = followers;
         this.succession = succession;
@@ -172,7 +172,7 @@ public final class RoleSwitch {
         handover.onMessageOf(message.epoch());
         if (message.epoch() < journal.row().epoch()) {
             if (message instanceof ReplicationMessage.Append || message instanceof ReplicationMessage.Probe) {
-                surroundings.send(from.node(), new ReplicationMessage.Deposed(journal.id(), message.epoch()));
+                context.send(from.node(), new ReplicationMessage.Deposed(journal.id(), message.epoch()));
             }
         } else if (message.epoch() > journal.row().epoch()) {
             return;
@@ -191,7 +191,7 @@ public final class RoleSwitch {
                 && message instanceof ReplicationMessage.LogShape shape
                 && LogDivergence.isForked(journal.replica(), shape)) {
             // It is fed nothing, so it never joins the set. It is probed again, which repeats this report.
-            surroundings.ask(
+            context.ask(
                     new JournalRequest.ReportFork(journal.id(), journal.row().epoch(), from.node()));
         } else if (leading != null) {
             leading.leader().onMessage(from, message);
@@ -278,7 +278,7 @@ public final class RoleSwitch {
         if (++tick % REPORT_TICKS == 0) {
             reportLog();
             if (epochToResign == journal.row().epoch() && journal.replicaSet().hasSuccessor()) {
-                surroundings.ask(
+                context.ask(
                         new JournalRequest.Resign(journal.id(), journal.row().epoch(), JournalRow.NOBODY, false));
             }
         }
@@ -286,7 +286,7 @@ public final class RoleSwitch {
 
     private void reportLog() {
         if (!journal.row().hasLeader()) {
-            surroundings.ask(new JournalRequest.ReportLog(
+            context.ask(new JournalRequest.ReportLog(
                     journal.id(),
                     journal.row().epoch(),
                     journal.replica().epochBefore(journal.replica().end()),
@@ -306,7 +306,7 @@ public final class RoleSwitch {
         // One that holds up commits is deposed by the controller instead.
         boolean offDuty =
                 topology.conditionOf(self).holdsUpCommits() ? !topology.takesWork(self) : !topology.mayLead(self);
-        if (offDuty && surroundings.hearsController() && journal.replicaSet().hasFitterMember()) {
+        if (offDuty && context.hearsController() && journal.replicaSet().hasFitterMember()) {
             role.log().handOverTo(JournalRow.NOBODY);
         }
     }

@@ -30,7 +30,7 @@ final class AdminCallQueue {
         final List<AdminCommand> commands;
         final List<AdminResult> results = new ArrayList<>();
         final long deadlineTick;
-        final RequestCancellation presence;
+        final RequestCancellation cancellation;
         final Consumer<List<AdminResult>> done;
         boolean ended;
 
@@ -40,11 +40,11 @@ final class AdminCallQueue {
         Call(
                 List<AdminCommand> commands,
                 long deadlineTick,
-                RequestCancellation presence,
+                RequestCancellation cancellation,
                 Consumer<List<AdminResult>> done) {
             this.commands = commands;
             this.deadlineTick = deadlineTick;
-            this.presence = presence;
+            this.cancellation = cancellation;
             this.done = done;
         }
 
@@ -81,9 +81,9 @@ final class AdminCallQueue {
     void add(
             List<AdminCommand> commands,
             long deadlineTick,
-            RequestCancellation presence,
+            RequestCancellation cancellation,
             Consumer<List<AdminResult>> done) {
-        calls.add(new Call(commands, deadlineTick, presence, done));
+        calls.add(new Call(commands, deadlineTick, cancellation, done));
         waitingCommands += commands.size();
     }
 
@@ -114,7 +114,7 @@ final class AdminCallQueue {
         ByteWriter sizer = new ByteWriter();
         filling:
         for (Call call : calls) {
-            long its = versions.firstUnseenBy(call.presence);
+            long its = versions.firstUnseenBy(call.cancellation);
             if (its <= call.overtakenFrom && commands.isEmpty()) {
                 giveUp(call, call.overtakenFrom == 0 ? ABANDONED : AdminResult.OVERTAKEN);
                 return null;

@@ -57,7 +57,7 @@ public final class AdminCalls implements NodeService {
     public void call(
             List<AdminCommand> commands,
             long timeoutMillis,
-            RequestCancellation presence,
+            RequestCancellation cancellation,
             Consumer<List<AdminResult>> done) {
         if (commands.isEmpty()) {
             done.accept(List.of());
@@ -68,7 +68,7 @@ public final class AdminCalls implements NodeService {
         int most = AdminCallers.mostCommandsAtOnce(caller, catalog.tenants());
         AdminCallQueue queue = queues.computeIfAbsent(caller, AdminCallQueue::new);
         if (queue.waitingCommands() + commands.size() <= most) {
-            enqueue(queue, commands, timeoutMillis, presence, done);
+            enqueue(queue, commands, timeoutMillis, cancellation, done);
             return;
         }
         AdminResult refusal = commands.size() > most
@@ -91,12 +91,12 @@ public final class AdminCalls implements NodeService {
             AdminCallQueue queue,
             List<AdminCommand> commands,
             long timeoutMillis,
-            RequestCancellation presence,
+            RequestCancellation cancellation,
             Consumer<List<AdminResult>> done) {
         queue.add(
                 commands,
                 tick + Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)),
-                presence,
+                cancellation,
                 results -> engine.execute(() -> done.accept(results)));
         proceed(queue);
     }

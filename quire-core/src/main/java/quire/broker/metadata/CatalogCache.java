@@ -114,7 +114,7 @@ public final class CatalogCache {
     public void tick() {
         restTicks = Math.max(0, restTicks - 1);
         amendmentRestTicks = Math.max(0, amendmentRestTicks - 1);
-        reached = cluster.bookmark();
+        reached = cluster.position();
         if (areAmendmentsDue && amendmentRestTicks == 0) {
             areAmendmentsDue = false;
             amendmentRestTicks =

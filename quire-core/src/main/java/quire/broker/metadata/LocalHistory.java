@@ -71,7 +71,7 @@ final class LocalHistory {
     }
 
     NodeHistory describe() {
-        return new NodeHistory(onDisk, cluster.bookmark(), heldLogs(), highestTopicNumber);
+        return new NodeHistory(onDisk, cluster.position(), heldLogs(), highestTopicNumber);
     }
 
     private List<NodeHistory.HeldLog> heldLogs() {
@@ -93,7 +93,7 @@ final class LocalHistory {
             leaveLostHistory();
             onDisk = MetadataPosition.NONE;
         }
-        host.saveBookmark(cluster.clusterId(), cluster.bookmark());
+        host.saveBookmark(cluster.clusterId(), cluster.position());
     }
 
     private void leaveLostHistory() {
@@ -104,7 +104,7 @@ final class LocalHistory {
                             + " the loss. It takes theirs, and sets aside the messages of topics that they don't know.",
                     onDisk.version());
         }
-        // The bookmark may lag or be lost, so it can show neither that a log is sound nor that it has yet to be
+        // The saved position may lag or be lost, so it can show neither that a log is sound nor that it has yet to be
         // dropped.
         Lineage.Era era = cluster.lineage().era();
         List<Integer> forked = heldLogs().stream()

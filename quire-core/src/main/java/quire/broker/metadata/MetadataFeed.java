@@ -170,7 +170,7 @@ public final class MetadataFeed {
         controllersVersion = theirs.version();
         if (isWithheld()) {
             otherCopies.onPing(theirs.version());
-        } else if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
+        } else if (theirs.version() <= cluster.version() && !theirs.equals(cluster.position())) {
             messenger.send(controller, hello());
         }
         return true;
@@ -194,7 +194,7 @@ public final class MetadataFeed {
             offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
             messenger.send(
-                    voter, cluster.version() == 0 ? new FirstPull(gathered.digests()) : new Pull(cluster.bookmark()));
+                    voter, cluster.version() == 0 ? new FirstPull(gathered.digests()) : new Pull(cluster.position()));
         }
         return true;
     }
@@ -233,7 +233,7 @@ public final class MetadataFeed {
             RecalledCatalog recalled = recall.get();
             host.engine().execute(() -> {
                 isRecalling = false;
-                messenger.send(controller, new Recollection(recalled.rows(), recalled.bookmark(), isWhole));
+                messenger.send(controller, new Recollection(recalled.rows(), recalled.position(), isWhole));
             });
         });
     }
@@ -242,7 +242,7 @@ public final class MetadataFeed {
     public Supplier<RecalledCatalog> recollect(List<byte[]> digests) {
         Optional<CatalogImage> onDisk = hasBeenRegistered ? Optional.empty() : Optional.of(saved);
         CatalogAmendments since = amendments;
-        MetadataPosition upTo = hasBeenRegistered ? cluster.bookmark() : since.upTo();
+        MetadataPosition upTo = hasBeenRegistered ? cluster.position() : since.upTo();
         return () -> new RecalledCatalog(
                 upTo,
                 since.appliedTo(onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog()))

@@ -52,11 +52,11 @@ public final class TopicDeletions implements NodeService {
     public void delete(
             List<? extends AdminCommand> commands,
             long timeoutMillis,
-            RequestCancellation presence,
+            RequestCancellation cancellation,
             Consumer<List<AdminResult>> done) {
         var deletion = new Deletion(commands, tick + Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)), done);
         unanswered.add(deletion);
-        admin.call(List.copyOf(commands), timeoutMillis, presence, results -> {
+        admin.call(List.copyOf(commands), timeoutMillis, cancellation, results -> {
             unanswered.remove(deletion);
             if (results.stream().noneMatch(AdminResult::isOk)) {
                 done.accept(results);

@@ -27,12 +27,12 @@ final class ArchiveSearch implements Search {
     /** Some rows have expired or been given up. They may have superseded any that is older. */
     private boolean hasMetGap;
 
-    ArchiveSearch(BatchSource archives, ProducedBatch write, List<ProducerArchiveRange> stretches) {
+    ArchiveSearch(BatchSource archives, ProducedBatch write, List<ProducerArchiveRange> ranges) {
         this.archives = archives;
         this.tenant = write.topic().tenant();
         this.producerId = write.batch().producerId();
-        this.unread = new ArrayDeque<>(stretches);
-        this.offset = stretches.getLast().startOffset();
+        this.unread = new ArrayDeque<>(ranges);
+        this.offset = ranges.getLast().startOffset();
     }
 
     @Override
@@ -63,11 +63,11 @@ final class ArchiveSearch implements Search {
             leg.complete(null);
             return;
         }
-        ProducerArchiveRange stretch = unread.getLast();
+        ProducerArchiveRange range = unread.getLast();
         int maxBytes = (int) Math.min(
-                READ_BYTES, (stretch.endOffset() - offset) * (ProducerArchives.ROW_BYTES + BatchBytes.HEADER_BYTES));
-        archives.read(tenant, stretch.extent(), offset, maxBytes, bytesRead < UNPACED_BYTES)
-                .thenAcceptAsync(batches -> examine(batches, stretch), engine)
+                READ_BYTES, (range.endOffset() - offset) * (ProducerArchives.ROW_BYTES + BatchBytes.HEADER_BYTES));
+        archives.read(tenant, range.extent(), offset, maxBytes, bytesRead < UNPACED_BYTES)
+                .thenAcceptAsync(batches -> examine(batches, range), engine)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure == null) {
@@ -79,7 +79,7 @@ final class ArchiveSearch implements Search {
                         engine);
     }
 
-    private void examine(List<CommittedBatch> batches, ProducerArchiveRange stretch) {
+    private void examine(List<CommittedBatch> batches, ProducerArchiveRange range) {
         hasMetGap |= batches.isEmpty() || batches.getFirst().bytes().baseOffset() > offset;
         for (CommittedBatch batch : batches) {
             bytesRead += batch.bytes().length();
@@ -87,8 +87,8 @@ final class ArchiveSearch implements Search {
                 found = row.id() == producerId ? row : found;
             }
         }
-        offset = batches.isEmpty() ? stretch.endOffset() : batches.getLast().endOffset();
-        if (offset >= stretch.endOffset()) {
+        offset = batches.isEmpty() ? range.endOffset() : batches.getLast().endOffset();
+        if (offset >= range.endOffset()) {
             unread.removeLast();
             if (found != null || hasMetGap) {
                 unread.clear();

@@ -137,7 +137,7 @@ final class OutOfSequenceWrites {
                 write,
                 Key.ofProducer(write, where.isThorough()),
                 ArchiveSearch.class,
-                () -> new ArchiveSearch(archives, write, where.stretches()),
+                () -> new ArchiveSearch(archives, write, where.ranges()),
                 (searched, search) -> {
                     if (search.isFinished()) {
                         judgeAgain.accept(searched);

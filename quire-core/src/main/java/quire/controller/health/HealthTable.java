@@ -50,7 +50,7 @@ public final class HealthTable {
 
     private final Predicate<NodeInfo> answersForItsLinks;
     private final LongSupplier nanos;
-    private final Map<Integer, NodeChart> charts = new HashMap<>();
+    private final Map<Integer, NodeHealthHistory> histories = new HashMap<>();
     private final Map<Integer, Lateness> latenesses = new HashMap<>();
     private final TroubledLinks stalls = new TroubledLinks();
     private final TroubledLinks fullLinks = new TroubledLinks();
@@ -81,7 +81,7 @@ public final class HealthTable {
                             readings.isFilledByClients(node.id()) || readings.isFilledByClients(peer)
                                     ? CROWDED_TICKS
                                     : 0));
-            chartOf(node).noteLoad(vitals.carriedBytes());
+            historyOf(node).noteLoad(vitals.carriedBytes());
             for (int peer : vitals.fullLinks()) {
                 fullLinks.add(node.id(), peer);
             }
@@ -110,8 +110,8 @@ public final class HealthTable {
     }
 
     public boolean hasLongHadSlowDisk(int node, Topology topology) {
-        return charts.get(node) instanceof NodeChart chart
-                && chart.hasLongBeenDemoted()
+        return histories.get(node) instanceof NodeHealthHistory history
+                && history.hasLongBeenDemoted()
                 && readings.hasSlowDisk(node, topology);
     }
 
@@ -123,7 +123,7 @@ public final class HealthTable {
         boolean wasPaused = nanos.getAsLong() - tickNanos > 1000 * PAUSE_MICROS;
         tickNanos = nanos.getAsLong();
         for (NodeInfo node : topology.nodes().values()) {
-            chartOf(node).follow(node.condition());
+            historyOf(node).follow(node.condition());
             if (wasPaused
                     || !node.isRunning()
                     || !answersForItsLinks.test(node)
@@ -131,7 +131,7 @@ public final class HealthTable {
                 stalls.excuse(node.id());
             }
             if (stallOf(node, topology) != HEALTHY) {
-                chartOf(node).noteStall();
+                historyOf(node).noteStall();
             }
         }
         long elapsed = nanos.getAsLong() - reviewedNanos;
@@ -142,7 +142,7 @@ public final class HealthTable {
     }
 
     private void review(Topology topology, double seconds) {
-        charts.keySet().retainAll(topology.nodes().keySet());
+        histories.keySet().retainAll(topology.nodes().keySet());
         latenesses.keySet().retainAll(topology.nodes().keySet());
         Map<Integer, List<JournalRow>> held = new HashMap<>();
         for (JournalRow row : topology.journals()) {
@@ -153,7 +153,7 @@ public final class HealthTable {
         for (NodeInfo node : topology.nodes().values()) {
             Map<NodeCondition, Double> signs = readings.signsOf(node, topology);
             if (!node.isRunning()) {
-                chartOf(node).forget();
+                historyOf(node).forget();
             } else if (!signs.isEmpty()) {
                 List<NodeCondition> certain = new ArrayList<>(readings.faultsOf(node.id()));
                 boolean isOnFullLink = fullLinks.touch(node.id()) || readings.isFilledByClients(node.id());
@@ -165,7 +165,7 @@ public final class HealthTable {
                     certain.add(NodeCondition.SLOW_ANSWERS);
                 }
                 boolean isLate = readings.ratioAsFollower(node.id()) > Lateness.LATE;
-                chartOf(node).observe(signs, certain, seconds, !isLate, isOnFullLink && !isNarrow);
+                historyOf(node).observe(signs, certain, seconds, !isLate, isOnFullLink && !isNarrow);
             }
             if (latenesses.get(node.id()) instanceof Lateness lateness) {
                 judgeLateness(node, lateness, held.getOrDefault(node.id(), List.of()));
@@ -188,7 +188,7 @@ public final class HealthTable {
                 topology.nodes().values().stream().filter(NodeInfo::isRunning).toList();
         return 2
                         * running.stream()
-                                .filter(other -> chartOf(node).carriesClearlyLessThan(chartOf(other)))
+                                .filter(other -> historyOf(node).carriesClearlyLessThan(historyOf(other)))
                                 .count()
                 > running.size();
     }
@@ -221,7 +221,7 @@ public final class HealthTable {
                 shares.applyAsDouble(id),
                 !heavy.isEmpty());
         // Nothing says that another path is wider, unless this one used to be, or the other follower keeps up.
-        boolean isExplained = chartOf(node).hasMoreLoadThanItHasBorne()
+        boolean isExplained = historyOf(node).hasMoreLoadThanItHasBorne()
                 && heavy.stream()
                         .anyMatch(row -> row.leader() == id
                                 || row.replicasBut(row.leader()).stream().noneMatch(this::isOnTime));
@@ -231,7 +231,7 @@ public final class HealthTable {
         if (earned > lateness.relief()
                 && !isExplained
                 && (lateness.relief() > 0 || relieved < Math.max(1, latenesses.size() / (lateness.isLate() ? 3 : 5)))) {
-            lateness.isAtFault = !readings.isShortOfCpu(id) && !chartOf(node).wasLatelyOnFullLink();
+            lateness.isAtFault = !readings.isShortOfCpu(id) && !historyOf(node).wasLatelyOnFullLink();
             lateness.setRelief(
                     earned,
                     lateness.isLate()
@@ -249,13 +249,13 @@ public final class HealthTable {
         List<NodeInfo> judged = new ArrayList<>();
         for (NodeInfo node : topology.nodes().values()) {
             NodeCondition stall = stallOf(node, topology);
-            NodeCondition verdict = stall != HEALTHY ? stall : chartOf(node).verdict(node.condition());
+            NodeCondition verdict = stall != HEALTHY ? stall : historyOf(node).verdict(node.condition());
             if (node.isRunning() && (verdict != HEALTHY || node.isDemoted())) {
                 judged.add(node.with(verdict));
             }
         }
         judged.sort(Comparator.comparing(
-                        (NodeInfo node) -> !node.isDemoted() || chartOf(node).isRecovering())
+                        (NodeInfo node) -> !node.isDemoted() || historyOf(node).isRecovering())
                 .thenComparing(node -> !node.condition().isStalled())
                 .thenComparing(node -> node.condition().isSlow())
                 .thenComparing(node -> topology.conditionOf(node.id()) == HEALTHY));
@@ -278,7 +278,7 @@ public final class HealthTable {
         return stalls.areFaultOf(node.id(), topology) ? BROKEN_LINKS : HEALTHY;
     }
 
-    private NodeChart chartOf(NodeInfo node) {
-        return charts.computeIfAbsent(node.id(), _ -> new NodeChart(node.condition()));
+    private NodeHealthHistory historyOf(NodeInfo node) {
+        return histories.computeIfAbsent(node.id(), _ -> new NodeHealthHistory(node.condition()));
     }
 }

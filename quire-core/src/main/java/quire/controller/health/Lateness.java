@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The mild end of a node's chart: whether it is somewhat late, and so should have less hot load. That disturbs no quiet tenant.
+ * The mild end of a node's health history: whether it is somewhat late, and so should have less hot load. That disturbs no quiet tenant.
  * Relief is taken back far more slowly than it is given, since a node that has been relieved always looks well.
  */
 final class Lateness {

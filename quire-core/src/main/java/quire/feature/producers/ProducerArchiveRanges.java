@@ -16,65 +16,64 @@ final class ProducerArchiveRanges {
     private ProducerArchiveRanges() {}
 
     static List<ProducerArchiveRange> with(List<ProducerArchiveRange> before, ProducerArchiveRange added) {
-        List<ProducerArchiveRange> stretches = new ArrayList<>(before);
-        stretches.add(added);
-        int last = stretches.size() - 1;
+        List<ProducerArchiveRange> ranges = new ArrayList<>(before);
+        ranges.add(added);
+        int last = ranges.size() - 1;
         int first = last;
-        while (first > 0 && stretches.get(first - 1).archive().equals(added.archive())) {
+        while (first > 0 && ranges.get(first - 1).archive().equals(added.archive())) {
             first--;
         }
-        if (first < last && rowsOfPair(stretches, last - 1) <= FEW_ROWS) {
-            join(stretches, last - 1);
+        if (first < last && rowsOfPair(ranges, last - 1) <= FEW_ROWS) {
+            join(ranges, last - 1);
         } else if (last - first >= MAX_PER_ARCHIVE) {
-            join(stretches, cheapestPair(stretches, first));
+            join(ranges, cheapestPair(ranges, first));
         }
-        return List.copyOf(stretches);
+        return List.copyOf(ranges);
     }
 
     /** The shortest for its age. Most searches need only the latest stretches, and the oldest must stop growing to expire. */
-    private static int cheapestPair(List<ProducerArchiveRange> stretches, int first) {
+    private static int cheapestPair(List<ProducerArchiveRange> ranges, int first) {
         int cheapest = first;
-        for (int i = first + 1; i < stretches.size() - 2; i++) {
-            if (costOfPair(stretches, i) < costOfPair(stretches, cheapest)) {
+        for (int i = first + 1; i < ranges.size() - 2; i++) {
+            if (costOfPair(ranges, i) < costOfPair(ranges, cheapest)) {
                 cheapest = i;
             }
         }
         return cheapest;
     }
 
-    private static double costOfPair(List<ProducerArchiveRange> stretches, int first) {
-        long rowsSince =
-                stretches.getLast().endOffset() - stretches.get(first + 1).endOffset();
-        return (double) rowsOfPair(stretches, first) / rowsSince;
+    private static double costOfPair(List<ProducerArchiveRange> ranges, int first) {
+        long rowsSince = ranges.getLast().endOffset() - ranges.get(first + 1).endOffset();
+        return (double) rowsOfPair(ranges, first) / rowsSince;
     }
 
-    private static long rowsOfPair(List<ProducerArchiveRange> stretches, int first) {
-        return stretches.get(first + 1).endOffset() - stretches.get(first).startOffset();
+    private static long rowsOfPair(List<ProducerArchiveRange> ranges, int first) {
+        return ranges.get(first + 1).endOffset() - ranges.get(first).startOffset();
     }
 
-    private static void join(List<ProducerArchiveRange> stretches, int first) {
-        ProducerArchiveRange next = stretches.remove(first + 1);
-        stretches.set(first, stretches.get(first).joinedTo(next));
+    private static void join(List<ProducerArchiveRange> ranges, int first) {
+        ProducerArchiveRange next = ranges.remove(first + 1);
+        ranges.set(first, ranges.get(first).joinedTo(next));
     }
 
     /** A stretch is needed for a day after its producers last wrote, and for as long as any of their messages is retained. */
-    static long expiryMillis(ProducerArchiveRange stretch, long firstRetainedOffset) {
-        return stretch.producers().messagesEnd() > firstRetainedOffset
+    static long expiryMillis(ProducerArchiveRange range, long firstRetainedOffset) {
+        return range.producers().messagesEnd() > firstRetainedOffset
                 ? Long.MAX_VALUE
-                : stretch.producers().timeMillis() + ProducerEviction.LIFETIME_MILLIS;
+                : range.producers().timeMillis() + ProducerEviction.LIFETIME_MILLIS;
     }
 
     /** How many of the first are so old that only a very late retry is worth a search. Producers come back after a long silence all the time. */
-    static int countOld(List<ProducerArchiveRange> stretches, long nowMillis) {
-        int count = stretches.size();
-        while (count > 0 && !isOld(stretches.get(count - 1), nowMillis)) {
+    static int countOld(List<ProducerArchiveRange> ranges, long nowMillis) {
+        int count = ranges.size();
+        while (count > 0 && !isOld(ranges.get(count - 1), nowMillis)) {
             count--;
         }
         return count;
     }
 
-    private static boolean isOld(ProducerArchiveRange stretch, long nowMillis) {
-        return nowMillis - stretch.producers().timeMillis()
-                >= (stretch.rows() > SHORT_ROWS ? ProducerEviction.RETRY_MILLIS : ProducerEviction.LIFETIME_MILLIS);
+    private static boolean isOld(ProducerArchiveRange range, long nowMillis) {
+        return nowMillis - range.producers().timeMillis()
+                >= (range.rows() > SHORT_ROWS ? ProducerEviction.RETRY_MILLIS : ProducerEviction.LIFETIME_MILLIS);
     }
 }

@@ -61,13 +61,13 @@ public final class ProducerArchives {
                         (key, history) -> byPiece.computeIfAbsent(key.partitionId(), _ -> new ArrayList<>())
                                 .add(new Row(key.producerId(), history)));
         List<Payload> entries = new ArrayList<>();
-        List<ProducerArchiveRange> stretches = new ArrayList<>();
+        List<ProducerArchiveRange> ranges = new ArrayList<>();
         byPiece.forEach((pieceId, rows) -> {
             if (state.partition(pieceId) instanceof PieceView piece && !isDeleted.test(pieceId)) {
-                stretches.add(archive(state, piece, rows, place, entries));
+                ranges.add(archive(state, piece, rows, place, entries));
             }
         });
-        entries.add(new ProducerEntry.ExpireProducers(cutoffs, stretches));
+        entries.add(new ProducerEntry.ExpireProducers(cutoffs, ranges));
         return entries;
     }
 
@@ -125,7 +125,7 @@ public final class ProducerArchives {
                 : ProducerArchiveRanges.expiryMillis(
                         Producers.of(state)
                                 .forgottenBy(piece, nowMillis)
-                                .stretches()
+                                .ranges()
                                 .getFirst(),
                         piece.firstUncleanedOffset());
     }
@@ -140,8 +140,8 @@ public final class ProducerArchives {
 
     /** It may be of an earlier piece with this one's id. */
     private static @Nullable ProducerArchiveRange firstNeeded(JournalView state, PieceView piece, long nowMillis) {
-        return Producers.of(state).forgottenBy(piece, nowMillis).stretches().stream()
-                .filter(stretch -> stretch.archive().pieceId() == piece.id())
+        return Producers.of(state).forgottenBy(piece, nowMillis).ranges().stream()
+                .filter(range -> range.archive().pieceId() == piece.id())
                 .findFirst()
                 .orElse(null);
     }

@@ -97,9 +97,9 @@ public final class Producers implements JournalStateMachine {
                     change(key.partitionId(), row -> row.including(key.producerId()));
                     onRowsChanged.accept(key.partitionId());
                 });
-                for (ProducerArchiveRange stretch : archived) {
-                    dropExpired(stretch.archive().pieceId(), entry.timeMillis());
-                    change(stretch.archive().pieceId(), row -> row.with(stretch));
+                for (ProducerArchiveRange range : archived) {
+                    dropExpired(range.archive().pieceId(), entry.timeMillis());
+                    change(range.archive().pieceId(), row -> row.with(range));
                 }
             }
             case ProducerEntry.RestoreProducer(long pieceId, ProducerRow producer) -> {

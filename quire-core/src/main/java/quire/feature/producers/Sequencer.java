@@ -40,7 +40,7 @@ public final class Sequencer {
      *
      * @param isThorough whether they include the old ones
      */
-    public record MayBeForgotten(List<ProducerArchiveRange> stretches, boolean isThorough) implements Verdict {}
+    public record MayBeForgotten(List<ProducerArchiveRange> ranges, boolean isThorough) implements Verdict {}
 
     public enum Refusal implements Verdict {
         /** It is early or, if its producer has gone back to it, out of order. */
@@ -198,7 +198,7 @@ public final class Sequencer {
         long producerId = batch.producerId();
         List<ProducerArchiveRange> all = committedProducers
                 .forgottenBy(partition, committed.timeMillis())
-                .stretches();
+                .ranges();
         int old = ProducerArchiveRanges.countOld(all, committed.timeMillis());
         // A fresh timestamp shows that it is no late retry, unless retries get one too.
         boolean mayBeLate = all.stream()
@@ -241,7 +241,7 @@ public final class Sequencer {
         if (sender.style().reusesSequences() && (latestOffset == ProducerHistory.NOT_SEEN || sender.isNotInLog())) {
             return null;
         }
-        boolean wasEvicted = committedProducers.forgottenBy(partitionId).stretches().stream()
+        boolean wasEvicted = committedProducers.forgottenBy(partitionId).ranges().stream()
                 .anyMatch(each -> each.mayHold(batch.producerId()));
         return latestOffset == ProducerHistory.NOT_SEEN
                 ? Refusal.DOES_NOT_FOLLOW

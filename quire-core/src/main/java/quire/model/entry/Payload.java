@@ -214,7 +214,7 @@ public sealed interface Payload
      * The leader had this metadata. It precedes each step of a move, so that a node's store is as good a witness of a lost
      * route as it is of a lost topic.
      */
-    record MetadataSeen(MetadataPosition bookmark) implements Payload {}
+    record MetadataSeen(MetadataPosition position) implements Payload {}
 
     record DeletePartitions(List<Long> partitionIds) implements Payload {}
 
@@ -384,6 +384,6 @@ public sealed interface Payload
             .add(
                     16,
                     MetadataSeen.class,
-                    (m, out) -> out.struct(m.bookmark(), MetadataPosition::write),
+                    (m, out) -> out.struct(m.position(), MetadataPosition::write),
                     in -> new MetadataSeen(in.struct(MetadataPosition::read)));
 }

@@ -136,13 +136,13 @@ public final class ClusterState {
     }
 
     /** For the advancing thread only. */
-    public MetadataPosition bookmark() {
+    public MetadataPosition position() {
         return new MetadataPosition(lineage.era().number(), lineage.latest().id(), version);
     }
 
     /** Whether this state is the bookmarked one, or came from it. For the advancing thread only. */
-    public boolean includes(MetadataPosition bookmark) {
-        return lineage.includes(bookmark, version);
+    public boolean includes(MetadataPosition position) {
+        return lineage.includes(position, version);
     }
 
     /** Returns false, and does nothing, unless the changes were decided on exactly this state. */
@@ -323,7 +323,7 @@ public final class ClusterState {
     private boolean advanceTo(ByteReader in, @Nullable Catalog leftOut, Observer observer) {
         long newVersion = in.int64();
         Lineage newLineage = in.struct(Lineage::read);
-        if (newVersion <= version || !newLineage.includes(bookmark(), newVersion)) {
+        if (newVersion <= version || !newLineage.includes(position(), newVersion)) {
             return false;
         }
         lineage = newLineage;

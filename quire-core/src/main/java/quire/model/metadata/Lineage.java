@@ -86,16 +86,16 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
     }
 
     /** Whether this history, which has reached a version, passed through the bookmarked state. */
-    boolean includes(MetadataPosition bookmark, long version) {
-        if (bookmark.version() > version) {
+    boolean includes(MetadataPosition position, long version) {
+        if (position.version() > version) {
             return false;
         }
         for (Tenure tenure : tenures.reversed()) {
-            if (tenure.firstVersion() <= bookmark.version()) {
-                return tenure.id() == bookmark.tenure();
+            if (tenure.firstVersion() <= position.version()) {
+                return tenure.id() == position.tenure();
             }
         }
-        return bookmark.version() == 0 || bookmark.era() == era.number();
+        return position.version() == 0 || position.era() == era.number();
     }
 
     Lineage with(Tenure next) {

@@ -211,13 +211,13 @@ class SequencerTest {
         applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 2, 0, 0, 0))));
         assertThat(ProducerArchives.dueMillis(state, archive, 1000)).isEqualTo(Long.MAX_VALUE);
         applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 3, 0, 0, 0))));
-        assertThat(Producers.of(state).forgottenBy(ORDERS).stretches()).hasSize(1);
+        assertThat(Producers.of(state).forgottenBy(ORDERS).ranges()).hasSize(1);
         assertThat(ProducerArchives.dueMillis(state, archive, 1000)).isEqualTo(ProducerEviction.LIFETIME_MILLIS);
 
         assertThat(ProducerArchives.trimOf(state, archive, ProducerEviction.LIFETIME_MILLIS))
                 .isNull();
         applyAt(ProducerEviction.LIFETIME_MILLIS, new Payload.DeletePartitions(List.of(archive.id())));
-        assertThat(Producers.of(state).forgottenBy(ORDERS).stretches()).isEmpty();
+        assertThat(Producers.of(state).forgottenBy(ORDERS).ranges()).isEmpty();
     }
 
     @Test
@@ -335,7 +335,7 @@ class SequencerTest {
             }
             long rows = archive.nextOffset() - archive.startOffset();
             assertThat(rows).isGreaterThanOrEqualTo(300L * Math.min(round + 1, 144));
-            assertThat(Producers.of(state).forgottenBy(ORDERS).stretches())
+            assertThat(Producers.of(state).forgottenBy(ORDERS).ranges())
                     .hasSizeLessThanOrEqualTo(ProducerArchiveRanges.MAX_PER_ARCHIVE);
             most = Math.max(most, rows);
         }

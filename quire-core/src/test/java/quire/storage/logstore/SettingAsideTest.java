@@ -98,10 +98,10 @@ class SettingAsideTest {
         restarted.disk.breakSector(segment, -1);
 
         assertThat(restarted.store.replica(0).end()).isZero();
-        var givenUp = new QuarantinedReplicas(restarted.store, new Salvage(restarted.store, new Catalog()));
-        givenUp.resumeShelved();
+        var quarantined = new QuarantinedReplicas(restarted.store, new Salvage(restarted.store, new Catalog()));
+        quarantined.resumeShelved();
         for (int tick = 0; tick < 600; tick++) {
-            givenUp.tick();
+            quarantined.tick();
             restarted.runFor(Ticks.MILLIS);
         }
 
@@ -137,14 +137,14 @@ class SettingAsideTest {
     @Test
     void anOperatorGivesItUpByDeletingTheFile() throws IOException {
         breakSector(3000);
-        QuarantinedReplicas givenUp = giveUpAndRun(0);
-        run(givenUp, 30 * MINUTE);
-        assertThat(givenUp.warnings()).isNotEmpty();
+        QuarantinedReplicas quarantined = giveUpAndRun(0);
+        run(quarantined, 30 * MINUTE);
+        assertThat(quarantined.warnings()).isNotEmpty();
 
         workload.disk().delete(workload.files("-so-far").getFirst());
-        run(givenUp, 2 * MINUTE);
+        run(quarantined, 2 * MINUTE);
 
-        assertThat(givenUp.warnings()).isEmpty();
+        assertThat(quarantined.warnings()).isEmpty();
         assertThat(workload.store().shelved()).isEmpty();
         assertThat(workload.disk().list()).doesNotContainKey(segment);
         assertThat(lengths()).isEmpty();
@@ -194,17 +194,17 @@ class SettingAsideTest {
 
     /** Until they have left their journals, or for two minutes. */
     private QuarantinedReplicas giveUpAndRun(int... journals) {
-        var givenUp = new QuarantinedReplicas(workload.store(), new Salvage(workload.store(), new Catalog()));
-        IntStream.of(journals).forEach(givenUp::add);
-        for (long waited = 0; waited < 2 * MINUTE && !givenUp.journals().isEmpty(); waited += Ticks.MILLIS) {
-            run(givenUp, Ticks.MILLIS);
+        var quarantined = new QuarantinedReplicas(workload.store(), new Salvage(workload.store(), new Catalog()));
+        IntStream.of(journals).forEach(quarantined::add);
+        for (long waited = 0; waited < 2 * MINUTE && !quarantined.journals().isEmpty(); waited += Ticks.MILLIS) {
+            run(quarantined, Ticks.MILLIS);
         }
-        return givenUp;
+        return quarantined;
     }
 
-    private void run(QuarantinedReplicas givenUp, long millis) {
+    private void run(QuarantinedReplicas quarantined, long millis) {
         for (long waited = 0; waited < millis; waited += Ticks.MILLIS) {
-            givenUp.tick();
+            quarantined.tick();
             workload.running().runFor(Ticks.MILLIS);
         }
     }

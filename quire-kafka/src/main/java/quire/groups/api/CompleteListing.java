@@ -43,7 +43,7 @@ public final class CompleteListing {
     private static final long RETRY_MILLIS = 100;
 
     private final Broker broker;
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final ShardListings listings;
     private final ListingShares shares;
     private final LongSupplier nanoClock;
@@ -52,7 +52,7 @@ public final class CompleteListing {
 
     public CompleteListing(Broker broker, ShardListings listings, ListingShares shares, LongSupplier nanoClock) {
         this.broker = broker;
-        this.directory = new PartitionLocator(broker);
+        this.locator = new PartitionLocator(broker);
         this.listings = listings;
         this.shares = shares;
         this.nanoClock = nanoClock;
@@ -89,8 +89,7 @@ public final class CompleteListing {
         boolean overlooks = overlooksRefusals(context);
         long patienceNanos = (overlooks ? ListingShares.CLIENT_TIMEOUT : PATIENCE).toNanos();
         long nextPauseMillis = overlooks ? Math.min(2 * pauseMillis, PATIENCE.toMillis()) : pauseMillis;
-        return directory
-                .sync()
+        return locator.sync()
                 .thenComposeAsync(
                         synced -> synced
                                 ? gather(askedNanos, context, request)
@@ -125,7 +124,7 @@ public final class CompleteListing {
     /** The journals to list. Null while any at all has no coordinator. */
     private @Nullable Map<Part, List<Integer>> plan(long askedNanos, RequestContext context) {
         Set<Integer> journals = shares.groupJournals();
-        Topology topology = directory.topology();
+        Topology topology = locator.topology();
         // This thread may have seen a change before the listeners were told.
         shares.topologyChanged();
         boolean wantsAll = mergesAnswers(context);

@@ -47,7 +47,7 @@ public final class ListingShares implements FrontEndPeers.Listener {
     }
 
     private final FrontEndPeers broker;
-    private final UnadvertisedBrokers omissions;
+    private final UnadvertisedBrokers unadvertised;
     private final LongSupplier nanoClock;
     private final Map<Integer, Integer> listerByJournal = new HashMap<>();
     private final Map<Integer, Long> changeNanosByJournal = new HashMap<>();
@@ -55,14 +55,14 @@ public final class ListingShares implements FrontEndPeers.Listener {
     private long startNanos;
     private boolean hasServed;
 
-    private ListingShares(FrontEndPeers broker, UnadvertisedBrokers omissions, LongSupplier nanoClock) {
+    private ListingShares(FrontEndPeers broker, UnadvertisedBrokers unadvertised, LongSupplier nanoClock) {
         this.broker = broker;
-        this.omissions = omissions;
+        this.unadvertised = unadvertised;
         this.nanoClock = nanoClock;
     }
 
-    public static ListingShares watch(FrontEndPeers broker, UnadvertisedBrokers omissions, LongSupplier nanoClock) {
-        var shares = new ListingShares(broker, omissions, nanoClock);
+    public static ListingShares watch(FrontEndPeers broker, UnadvertisedBrokers unadvertised, LongSupplier nanoClock) {
+        var shares = new ListingShares(broker, unadvertised, nanoClock);
         broker.listen(shares);
         shares.topologyChanged();
         return shares;
@@ -122,7 +122,7 @@ public final class ListingShares implements FrontEndPeers.Listener {
         if (isLister) {
             return Share.OURS;
         }
-        if (isHome || omissions.wasOmittedWithin(lister, CLIENT_TIMEOUT, askedNanos)) {
+        if (isHome || unadvertised.wasOmittedWithin(lister, CLIENT_TIMEOUT, askedNanos)) {
             return Share.IN_DOUBT;
         }
         return askedNanos - startNanos < CLIENT_TIMEOUT.toNanos() ? Share.ANOTHERS_UNLESS_DOUBTED : Share.ANOTHERS;

@@ -159,7 +159,7 @@ public final class MembershipApis {
         String memberId = request.memberId();
         // With a member id, a late copy can put nobody out: the library fences it if the instance has another by now.
         boolean mayFence = normal.groupInstanceId() != null && memberId.isEmpty();
-        RequestCancellation client = mayFence ? context.presence() : context.presenceSoFar();
+        RequestCancellation client = mayFence ? context.cancellation() : context.presenceSoFar();
         Supplier<CompletableFuture<JoinGroupResponseData>> ask =
                 () -> coordinator.askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     RequestLimits.check(normal);
@@ -261,7 +261,7 @@ public final class MembershipApis {
         return coordinator
                 .ask(context.caller(), request.groupId(), turn -> {
                     normal.members()
-                            .forEach(member -> requireClientIfStatic(context.presence(), member.groupInstanceId()));
+                            .forEach(member -> requireClientIfStatic(context.cancellation(), member.groupInstanceId()));
                     return turn.library().leaveGroup(caller(context), normal);
                 })
                 .thenApply(response -> new LeaveGroupResponse(response, context.version()).data());

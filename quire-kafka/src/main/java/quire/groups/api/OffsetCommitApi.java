@@ -24,7 +24,7 @@ import quire.groups.coordinator.GroupTurn;
 import quire.groups.coordinator.GroupTurn.Commit;
 import quire.groups.limits.RequestLimits;
 import quire.kafka.Caller;
-import quire.kafka.Doubt;
+import quire.kafka.LateRequestCheck;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.kafka.spec.ApiSpec;
@@ -130,10 +130,11 @@ public final class OffsetCommitApi {
                         },
                         OffsetCommitApi::isBackedByWrite)
                 .thenApply(Commit::response)
-                .exceptionallyCompose(failure -> Errors.maybeUnwrapException(failure) instanceof Doubt.Unsettled
-                        ? context.onceSettled(() -> commitPiece(context, piece, first, committer))
-                        : WatchedFuture.completedFuture(
-                                OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure))));
+                .exceptionallyCompose(
+                        failure -> Errors.maybeUnwrapException(failure) instanceof LateRequestCheck.Unsettled
+                                ? context.onceSettled(() -> commitPiece(context, piece, first, committer))
+                                : WatchedFuture.completedFuture(
+                                        OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure))));
     }
 
     /** The library would make a group even for a commit of nothing. */

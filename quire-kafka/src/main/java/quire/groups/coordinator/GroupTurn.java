@@ -31,7 +31,7 @@ import quire.groups.limits.Admission;
 import quire.groups.limits.GroupUsage;
 import quire.groups.limits.ReplyBudget;
 import quire.kafka.Caller;
-import quire.kafka.Doubt;
+import quire.kafka.LateRequestCheck;
 import quire.kafka.RequestContext;
 import quire.model.RequestCancellation;
 import quire.model.metadata.Topic;
@@ -128,7 +128,7 @@ public final class GroupTurn {
      * The library checks the member whether or not anything is written. Without a write, it answers once the shard's earlier
      * ones have committed, since one of them may hold these offsets.
      *
-     * @throws Doubt.Unsettled if it may have been held up, and could undo something
+     * @throws LateRequestCheck.Unsettled if it may have been held up, and could undo something
      */
     public CompletableFuture<Commit> commit(RequestContext context, OffsetCommitRequestData request) {
         requireLoaded();
@@ -177,17 +177,17 @@ public final class GroupTurn {
     }
 
     private RequestCancellation clientOf(RequestContext context, OffsetCommitRequestData commit) {
-        if (!(context.presence() instanceof Doubt doubt)) {
-            return context.presence();
+        if (!(context.cancellation() instanceof LateRequestCheck lateCheck)) {
+            return context.cancellation();
         }
-        if (shard.hasSeenAllCommitsSince(doubt.silentFromNanos())
-                && !library.writers().mayUndo(context.client(), commit, doubt.silentFromNanos())) {
-            return doubt.socket();
+        if (shard.hasSeenAllCommitsSince(lateCheck.silentFromNanos())
+                && !library.writers().mayUndo(context.client(), commit, lateCheck.silentFromNanos())) {
+            return lateCheck.socket();
         }
-        if (!doubt.isSettled()) {
-            throw new Doubt.Unsettled();
+        if (!lateCheck.isSettled()) {
+            throw new LateRequestCheck.Unsettled();
         }
-        return doubt;
+        return lateCheck;
     }
 
     /** For the last moment before the group, or some of its offsets, are deleted. */

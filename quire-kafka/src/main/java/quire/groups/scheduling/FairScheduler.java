@@ -78,14 +78,14 @@ public final class FairScheduler implements CoordinatorEventProcessor {
 
     /** False if the tenant has too many of these waiting already. Its other tasks don't count. */
     public synchronized boolean trySubmit(String tenant, Runnable task) {
-        TenantTaskQueue lane = laneFor(tenant);
-        if (lane.refusableTasks >= MAX_WAITING_TASKS) {
+        TenantTaskQueue queue = laneFor(tenant);
+        if (queue.refusableTasks >= MAX_WAITING_TASKS) {
             return false;
         }
-        lane.refusableTasks++;
+        queue.refusableTasks++;
         return submit(tenant, () -> {
             synchronized (this) {
-                lane.refusableTasks--;
+                queue.refusableTasks--;
             }
             task.run();
         });
@@ -101,11 +101,11 @@ public final class FairScheduler implements CoordinatorEventProcessor {
             if (closed) {
                 return false;
             }
-            TenantTaskQueue lane = laneFor(tenant);
-            lane.tasks.add(task);
-            if (!lane.isInRotation) {
-                lane.isInRotation = true;
-                rotation.addLast(lane);
+            TenantTaskQueue queue = laneFor(tenant);
+            queue.tasks.add(task);
+            if (!queue.isInRotation) {
+                queue.isInRotation = true;
+                rotation.addLast(queue);
             }
         }
         LockSupport.unpark(thread);
@@ -114,18 +114,18 @@ public final class FairScheduler implements CoordinatorEventProcessor {
 
     /** Charges a write to the running task's tenant. The result must be run, on any thread, once it has an outcome. */
     public Runnable chargeWrite(int bytes) {
-        TenantTaskQueue lane = current;
-        if (lane == null) {
+        TenantTaskQueue queue = current;
+        if (queue == null) {
             return () -> {};
         }
-        long rate = logBytesPerSecond.applyAsLong(lane.tenant);
+        long rate = logBytesPerSecond.applyAsLong(queue.tenant);
         synchronized (this) {
-            lane.uncommittedBytes += bytes;
-            lane.owe(rate == Quota.UNLIMITED ? 0 : TimeUnit.SECONDS.toNanos(bytes) / rate, System.nanoTime());
+            queue.uncommittedBytes += bytes;
+            queue.owe(rate == Quota.UNLIMITED ? 0 : TimeUnit.SECONDS.toNanos(bytes) / rate, System.nanoTime());
         }
         return () -> {
             synchronized (this) {
-                lane.uncommittedBytes -= bytes;
+                queue.uncommittedBytes -= bytes;
             }
             LockSupport.unpark(thread);
         };
@@ -134,8 +134,8 @@ public final class FairScheduler implements CoordinatorEventProcessor {
     /** Charges what has been read out of a tenant's groups, which a few bytes of request can make megabytes. */
     public synchronized void chargeRead(String tenant, long bytes) {
         long rate = logBytesPerSecond.applyAsLong(tenant);
-        if (rate != Quota.UNLIMITED && lanes.get(tenant) instanceof TenantTaskQueue lane) {
-            lane.owe(TimeUnit.SECONDS.toNanos(bytes) / READS_PER_WRITE / rate, System.nanoTime());
+        if (rate != Quota.UNLIMITED && lanes.get(tenant) instanceof TenantTaskQueue queue) {
+            queue.owe(TimeUnit.SECONDS.toNanos(bytes) / READS_PER_WRITE / rate, System.nanoTime());
         }
     }
 
@@ -207,17 +207,17 @@ public final class FairScheduler implements CoordinatorEventProcessor {
         // The wake-up for a report may have been used up by a wait for one of the library's locks.
         sleepNanos = reports.isEmpty() ? Long.MAX_VALUE : 0;
         for (int held = 0; held < rotation.size(); rotation.addLast(rotation.removeFirst())) {
-            TenantTaskQueue lane = rotation.getFirst();
-            long delayNanos = lane.delayNanos(now);
+            TenantTaskQueue queue = rotation.getFirst();
+            long delayNanos = queue.delayNanos(now);
             if (delayNanos > 0) {
                 sleepNanos = Math.min(sleepNanos, delayNanos);
                 held++;
-            } else if (lane.overrunNanos >= TenantTaskQueue.TURN_NANOS) {
-                lane.overrunNanos -= TenantTaskQueue.TURN_NANOS;
+            } else if (queue.overrunNanos >= TenantTaskQueue.TURN_NANOS) {
+                queue.overrunNanos -= TenantTaskQueue.TURN_NANOS;
                 held = 0;
             } else {
-                current = lane;
-                return lane.tasks.remove();
+                current = queue;
+                return queue.tasks.remove();
             }
         }
         return null;
@@ -225,18 +225,18 @@ public final class FairScheduler implements CoordinatorEventProcessor {
 
     private synchronized void finishTask(long nanos) {
         current = null;
-        TenantTaskQueue lane = rotation.getFirst();
-        if (logBytesPerSecond.applyAsLong(lane.tenant) != Quota.UNLIMITED) {
-            lane.owe(TIME_FACTOR * nanos, System.nanoTime());
+        TenantTaskQueue queue = rotation.getFirst();
+        if (logBytesPerSecond.applyAsLong(queue.tenant) != Quota.UNLIMITED) {
+            queue.owe(TIME_FACTOR * nanos, System.nanoTime());
         }
-        lane.overrunNanos += nanos;
-        if (lane.tasks.isEmpty()) {
+        queue.overrunNanos += nanos;
+        if (queue.tasks.isEmpty()) {
             rotation.removeFirst();
-            lane.isInRotation = false;
-            lane.overrunNanos = 0;
-            if (!lane.isRetiring) {
-                lane.isRetiring = true;
-                retiring.add(lane);
+            queue.isInRotation = false;
+            queue.overrunNanos = 0;
+            if (!queue.isRetiring) {
+                queue.isRetiring = true;
+                retiring.add(queue);
             }
         }
     }
@@ -244,11 +244,11 @@ public final class FairScheduler implements CoordinatorEventProcessor {
     /** More for each task than it can add, so idle tenants leave nothing behind, and need no timer. */
     private void forgetIdleLanes(long nowNanos) {
         for (int left = Math.min(retiring.size(), 4); left > 0; left--) {
-            TenantTaskQueue lane = retiring.remove();
-            if (lane.isForgettable(nowNanos)) {
-                lanes.remove(lane.tenant);
+            TenantTaskQueue queue = retiring.remove();
+            if (queue.isForgettable(nowNanos)) {
+                lanes.remove(queue.tenant);
             } else {
-                retiring.add(lane);
+                retiring.add(queue);
             }
         }
     }

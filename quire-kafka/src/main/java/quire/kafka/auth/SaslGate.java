@@ -23,22 +23,22 @@ import quire.security.admission.UnauthenticatedConnection;
 public final class SaslGate implements ClientSession.Reception {
     private static final int MAX_FRAME_BYTES = 1024;
 
-    final PartitionLocator directory;
+    final PartitionLocator locator;
     final Logins logins;
     final Tenants tenants;
     final ApiRoutes forMembers;
     final ApiRoutes forStrangers;
     private final Accounts accounts;
 
-    public SaslGate(Tls tls, PartitionLocator directory, Accounts accounts, List<ApiRoute> routes) {
-        this.directory = directory;
-        this.tenants = directory.catalog().tenants();
+    public SaslGate(Tls tls, PartitionLocator locator, Accounts accounts, List<ApiRoute> routes) {
+        this.locator = locator;
+        this.tenants = locator.catalog().tenants();
         this.logins = new Logins(tls, tenants);
         this.accounts = accounts;
         ApiRoute handshake = login(
-                ApiKeys.SASL_HANDSHAKE, (exchange, body) -> guestOf(exchange).choose(exchange, body));
+                ApiKeys.SASL_HANDSHAKE, (request, body) -> guestOf(request).choose(request, body));
         ApiRoute authenticate = login(
-                ApiKeys.SASL_AUTHENTICATE, (exchange, body) -> guestOf(exchange).prove(exchange, body));
+                ApiKeys.SASL_AUTHENTICATE, (request, body) -> guestOf(request).prove(request, body));
         forMembers = new ApiRoutes(Stream.concat(routes.stream(), Stream.of(handshake, authenticate))
                 .toList());
         forStrangers =
@@ -56,7 +56,7 @@ public final class SaslGate implements ClientSession.Reception {
                 key, key.latestVersion(false), Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST), endpoint);
     }
 
-    private static SaslSession guestOf(InFlightRequest exchange) {
-        return (SaslSession) exchange.visitor();
+    private static SaslSession guestOf(InFlightRequest request) {
+        return (SaslSession) request.session();
     }
 }

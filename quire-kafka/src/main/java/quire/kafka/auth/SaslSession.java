@@ -35,7 +35,7 @@ final class SaslSession implements ClientSession {
     private static final String PLAIN = "PLAIN";
     private static final List<String> MECHANISMS = List.of(Scram.SHA_256.mechanism(), Scram.SHA_512.mechanism(), PLAIN);
 
-    private final SaslGate lobby;
+    private final SaslGate saslGate;
     private final UnauthenticatedConnection stranger;
     private final InetAddress from;
     private final ConnectionAllowance allowance;
@@ -49,8 +49,9 @@ final class SaslSession implements ClientSession {
     private boolean gone;
     private boolean wasSpared;
 
-    SaslSession(SaslGate lobby, UnauthenticatedConnection stranger, InetAddress from, ConnectionAllowance allowance) {
-        this.lobby = lobby;
+    SaslSession(
+            SaslGate saslGate, UnauthenticatedConnection stranger, InetAddress from, ConnectionAllowance allowance) {
+        this.saslGate = saslGate;
         this.stranger = stranger;
         this.from = from;
         this.allowance = allowance;
@@ -63,7 +64,7 @@ final class SaslSession implements ClientSession {
 
     @Override
     public ApiRoutes routes() {
-        return login == null ? lobby.forStrangers : lobby.forMembers;
+        return login == null ? saslGate.forStrangers : saslGate.forMembers;
     }
 
     @Override
@@ -82,7 +83,7 @@ final class SaslSession implements ClientSession {
             // An operator's login is in a file, of which the tenants' version says nothing.
             return caller.isRevoked();
         }
-        long version = lobby.tenants.version();
+        long version = saslGate.tenants.version();
         if (login == null || version == tenantsVersionChecked) {
             return false;
         }
@@ -110,7 +111,7 @@ final class SaslSession implements ClientSession {
     }
 
     private boolean hasLostLogin() {
-        return login != null && !(lobby.logins.isCurrent(login) && caller.isCurrent());
+        return login != null && !(saslGate.logins.isCurrent(login) && caller.isCurrent());
     }
 
     @Override
@@ -120,8 +121,8 @@ final class SaslSession implements ClientSession {
     }
 
     /** SaslHandshake. */
-    void choose(InFlightRequest exchange, ByteBuffer body) {
-        String mechanism = Codec.parse(new SaslHandshakeRequestData(), body, exchange.version())
+    void choose(InFlightRequest request, ByteBuffer body) {
+        String mechanism = Codec.parse(new SaslHandshakeRequestData(), body, request.version())
                 .mechanism();
         Errors error = Errors.NONE;
         if (conversation != null || login != null) {
@@ -129,89 +130,88 @@ final class SaslSession implements ClientSession {
         } else if (!MECHANISMS.contains(mechanism)) {
             error = Errors.UNSUPPORTED_SASL_MECHANISM;
         } else if (mechanism.equals(PLAIN)) {
-            conversation = new SaslExchange.Plain(lobby.logins, from);
+            conversation = new SaslExchange.Plain(saslGate.logins, from);
         } else {
             conversation = new ScramExchange(
-                    mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, lobby.logins, from);
+                    mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, saslGate.logins, from);
         }
 
-        bare = error == Errors.NONE && exchange.version() == 0;
-        exchange.reply(
-                new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
+        bare = error == Errors.NONE && request.version() == 0;
+        request.reply(new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
         if (error != Errors.NONE) {
-            exchange.holdOthersBack();
-            exchange.dismissClient();
+            request.holdOthersBack();
+            request.dismissClient();
         }
     }
 
     /** SaslAuthenticate. */
-    void prove(InFlightRequest exchange, ByteBuffer body) {
+    void prove(InFlightRequest request, ByteBuffer body) {
         byte[] token = sendsBareSasl()
                 ? Utils.toArray(body)
-                : Codec.parse(new SaslAuthenticateRequestData(), body, exchange.version())
+                : Codec.parse(new SaslAuthenticateRequestData(), body, request.version())
                         .authBytes();
         String message = new String(token, UTF_8);
         SaslExchange current = conversation;
-        exchange.holdOthersBack();
+        request.holdOthersBack();
         if (current == null) {
-            refuse(exchange, Errors.ILLEGAL_SASL_STATE, "A connection logs in once, after a SaslHandshake.");
+            refuse(request, Errors.ILLEGAL_SASL_STATE, "A connection logs in once, after a SaslHandshake.");
             return;
         }
-        exchange.giveUpIfFails(stranger.work(() -> current.next(message))
+        request.giveUpIfFails(stranger.work(() -> current.next(message))
                 .exceptionally(_ -> SaslExchange.MALFORMED)
-                .thenAcceptAsync(step -> take(step, exchange), exchange.loop()));
+                .thenAcceptAsync(step -> take(step, request), request.loop()));
     }
 
-    private void take(SaslExchange.Step step, InFlightRequest exchange) {
+    private void take(SaslExchange.Step step, InFlightRequest request) {
         switch (step) {
-            case SaslExchange.Challenge(byte[] bytes) -> goOn(exchange, bytes);
-            case SaslExchange.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(exchange, bytes);
+            case SaslExchange.Challenge(byte[] bytes) -> goOn(request, bytes);
+            case SaslExchange.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(request, bytes);
             case SaslExchange.Accepted(Login _, byte[] bytes) -> {
                 // kafkajs gives up for good after a close in the middle of its login, but not after one that follows
                 // it.
-                answer(exchange, bytes);
-                exchange.dismissClient();
+                answer(request, bytes);
+                request.dismissClient();
             }
             case SaslExchange.Refused refused
             when refused.verdict() == Logins.Verdict.WRONG && !bare ->
-                refuseIfCertain(exchange, refused, "Wrong login or password.");
+                refuseIfCertain(request, refused, "Wrong login or password.");
             case SaslExchange.Refused refused
             when refused.verdict() == Logins.Verdict.SUSPENDED && !bare ->
-                refuseIfCertain(exchange, refused, "An operator has suspended this tenant.");
+                refuseIfCertain(request, refused, "An operator has suspended this tenant.");
             // These refusals pass, and a bare login has no way to carry an error.
-            default -> hangUp(exchange);
+            default -> hangUp(request);
         }
     }
 
     /** The catalog here may lack a login, a password or a resumption that has been confirmed. */
-    private void refuseIfCertain(InFlightRequest exchange, SaslExchange.Refused refused, String message) {
-        exchange.giveUpIfFails(lobby.directory
+    private void refuseIfCertain(InFlightRequest request, SaslExchange.Refused refused, String message) {
+        request.giveUpIfFails(saslGate.locator
                 .sync()
                 .thenAcceptAsync(
                         synced -> {
                             if (synced
                                     && (refused.claim() == null
-                                            || lobby.logins.stillHolds(refused.verdict(), refused.claim()))) {
+                                            || saslGate.logins.stillHolds(refused.verdict(), refused.claim()))) {
                                 if (refused.claim() instanceof Logins.Claim claim
                                         && claim.login() instanceof Login known) {
                                     tellTenant(known, Errors.SASL_AUTHENTICATION_FAILED.name(), message);
                                 }
-                                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
+                                refuse(request, Errors.SASL_AUTHENTICATION_FAILED, message);
                             } else {
-                                hangUp(exchange);
+                                hangUp(request);
                             }
                         },
-                        exchange.loop()));
+                        request.loop()));
     }
 
     /** Clients give up for good after an error, but try again after a close. */
-    private static void hangUp(InFlightRequest exchange) {
-        exchange.finishWithoutReply();
-        exchange.dismissClient();
+    private static void hangUp(InFlightRequest request) {
+        request.finishWithoutReply();
+        request.dismissClient();
     }
 
     private boolean admit(Login accepted) {
-        Caller known = lobby.logins.callerFor(accepted, from);
+        Caller known = saslGate.logins.callerFor(accepted, from);
         if (gone || known == null) {
             return false;
         }
@@ -233,27 +233,27 @@ final class SaslSession implements ClientSession {
                 .refusals()
                 .add(
                         refused.tenant(),
-                        lobby.tenants.idOf(refused.tenant()).value(),
+                        saslGate.tenants.idOf(refused.tenant()).value(),
                         new RecentRefusals.Cause(refused.name(), ApiKeys.SASL_AUTHENTICATE.name, "", error, reason));
     }
 
-    private void goOn(InFlightRequest exchange, byte[] bytes) {
-        answer(exchange, bytes);
-        exchange.letOthersStart();
+    private void goOn(InFlightRequest request, byte[] bytes) {
+        answer(request, bytes);
+        request.letOthersStart();
     }
 
-    private void answer(InFlightRequest exchange, byte[] bytes) {
+    private void answer(InFlightRequest request, byte[] bytes) {
         if (bare) {
-            exchange.replyBare(bytes);
+            request.replyBare(bytes);
         } else {
-            exchange.reply(
+            request.reply(
                     new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(bytes));
         }
     }
 
-    private static void refuse(InFlightRequest exchange, Errors error, String message) {
-        exchange.reply(
+    private static void refuse(InFlightRequest request, Errors error, String message) {
+        request.reply(
                 new SaslAuthenticateResponseData().setErrorCode(error.code()).setErrorMessage(message));
-        exchange.dismissClient();
+        request.dismissClient();
     }
 }

@@ -19,11 +19,11 @@ import quire.model.metadata.Topic;
 /** Locates partitions for answers that mustn't be stale: it waits for those that are arriving, and has leaders confirmed. */
 public final class ConfirmingLocator {
     private final PartitionLocator locator;
-    private final PendingLeaderships arrivals;
+    private final PendingLeaderships pendingLeaderships;
 
-    ConfirmingLocator(PartitionLocator locator, PendingLeaderships arrivals) {
+    ConfirmingLocator(PartitionLocator locator, PendingLeaderships pendingLeaderships) {
         this.locator = locator;
-        this.arrivals = arrivals;
+        this.pendingLeaderships = pendingLeaderships;
     }
 
     /**
@@ -35,7 +35,8 @@ public final class ConfirmingLocator {
         if (!found.contains(NOT_LEADER)) {
             return makeCertain(questions, found, executor);
         }
-        return arrivals.await(questions, this::isEarly, executor)
+        return pendingLeaderships
+                .await(questions, this::isEarly, executor)
                 .thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
     }
 
@@ -62,7 +63,7 @@ public final class ConfirmingLocator {
     public CompletableFuture<Void> awaitArrivals(List<Question> questions, Executor executor) {
         return questions.isEmpty()
                 ? WatchedFuture.completedFuture(null)
-                : arrivals.await(questions, this::isEarly, executor);
+                : pendingLeaderships.await(questions, this::isEarly, executor);
     }
 
     private boolean isEarly(Question question) {

@@ -47,7 +47,7 @@ public final class PartitionLocator {
 
     private final Broker broker;
     private final FrontDoor frontDoor;
-    private final UnadvertisedBrokers omissions;
+    private final UnadvertisedBrokers unadvertised;
     private final MetadataWaits sync;
     private final RecentArrivals arrivals;
     private final Caller caller;
@@ -71,11 +71,11 @@ public final class PartitionLocator {
         this(broker, frontDoor, new UnadvertisedBrokers(System::nanoTime));
     }
 
-    public PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers omissions) {
+    public PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers unadvertised) {
         this(
                 broker,
                 frontDoor,
-                omissions,
+                unadvertised,
                 new MetadataWaits(broker),
                 new RecentArrivals(broker),
                 Caller.ANYONE,
@@ -86,7 +86,7 @@ public final class PartitionLocator {
     private PartitionLocator(
             Broker broker,
             FrontDoor frontDoor,
-            UnadvertisedBrokers omissions,
+            UnadvertisedBrokers unadvertised,
             MetadataWaits sync,
             RecentArrivals arrivals,
             Caller caller,
@@ -95,7 +95,7 @@ public final class PartitionLocator {
         this.operation = operation;
         this.broker = broker;
         this.frontDoor = frontDoor;
-        this.omissions = omissions;
+        this.unadvertised = unadvertised;
         this.sync = sync;
         this.arrivals = arrivals;
         this.caller = caller;
@@ -121,7 +121,7 @@ public final class PartitionLocator {
         AclOperation checked = viewer.mayDoAnything() ? null : doing;
         return viewer == caller && names.equals(namespace) && checked == operation
                 ? this
-                : new PartitionLocator(broker, frontDoor, omissions, sync, arrivals, viewer, names, checked);
+                : new PartitionLocator(broker, frontDoor, unadvertised, sync, arrivals, viewer, names, checked);
     }
 
     public Caller caller() {
@@ -143,8 +143,8 @@ public final class PartitionLocator {
         return broker;
     }
 
-    public UnadvertisedBrokers omissions() {
-        return omissions;
+    public UnadvertisedBrokers unadvertised() {
+        return unadvertised;
     }
 
     public RecentArrivals arrivals() {

@@ -12,26 +12,26 @@ import quire.model.metadata.Topology;
 /** Which partitions have just come to this node, and whether their old leaders have answered what they were sent. */
 public final class RecentArrivals {
     private final Broker broker;
-    private final PendingLeaderships arrivals;
+    private final PendingLeaderships pendingLeaderships;
     private final RecentTakeovers takeovers;
     private final OldLeaders oldLeaders;
 
     RecentArrivals(Broker broker) {
         this.broker = broker;
-        this.arrivals = new PendingLeaderships();
+        this.pendingLeaderships = new PendingLeaderships();
         this.oldLeaders = new OldLeaders(broker);
         this.takeovers = new RecentTakeovers(
                 broker.nodeId(),
                 this::topology,
                 node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC),
                 System::nanoTime);
-        broker.listen(arrivals);
+        broker.listen(pendingLeaderships);
         broker.listen(takeovers);
         broker.listen(oldLeaders);
     }
 
     PendingLeaderships pending() {
-        return arrivals;
+        return pendingLeaderships;
     }
 
     /** Whether the partition is coming here from another node, or came so lately that its producers may still be following it. */
@@ -43,7 +43,7 @@ public final class RecentArrivals {
         return route.hasMoved()
                 && topology().journal(route.from()).leader() != broker.nodeId()
                 && broker.led(route.journal()) instanceof LedJournal journal
-                && (!journal.serves(route) || arrivals.hasJustMoved(route.partitionId()));
+                && (!journal.serves(route) || pendingLeaderships.hasJustMoved(route.partitionId()));
     }
 
     /** For a partition that {@link #hasJustArrived}: whether its last leader may not even have refused its batches yet. */

@@ -16,7 +16,7 @@ final class ApiChannel {
 
     ApiChannel(Connection connection, ApiRoute route) {
         this.route = route;
-        endpoint = route.endpoints().apply(connection.loop, connection.visitor.caller());
+        endpoint = route.endpoints().apply(connection.loop, connection.session.caller());
     }
 
     boolean isFull() {

@@ -80,13 +80,13 @@ public final class ApiRoutes {
         return response;
     }
 
-    private void listVersions(InFlightRequest exchange, ByteBuffer body) {
-        exchange.noteGreeting();
-        String software = exchange.version() >= FIRST_VERSION_WITH_SOFTWARE ? shortString(body) : "";
+    private void listVersions(InFlightRequest request, ByteBuffer body) {
+        request.noteGreeting();
+        String software = request.version() >= FIRST_VERSION_WITH_SOFTWARE ? shortString(body) : "";
         if (!software.isEmpty()) {
-            exchange.noteSoftware(software, shortString(body));
+            request.noteSoftware(software, shortString(body));
         }
-        exchange.reply(versions);
+        request.reply(versions);
     }
 
     /** Only one whose length takes one byte, so that nothing of a stranger's is parsed. */
@@ -97,18 +97,18 @@ public final class ApiRoutes {
         return new String(bytes, StandardCharsets.US_ASCII);
     }
 
-    private void refuse(InFlightRequest exchange, ByteBuffer body) {
-        ApiKeys key = exchange.header().apiKey();
+    private void refuse(InFlightRequest request, ByteBuffer body) {
+        ApiKeys key = request.header().apiKey();
         if (key == ApiKeys.API_VERSIONS) {
             // Version 0 is the one that every client can read, and it tells a newer one what to fall back to.
-            exchange.reply(versionsForNewerClient, (short) 0);
+            request.reply(versionsForNewerClient, (short) 0);
             return;
         }
         var reason = new UnsupportedVersionException(
-                "Quire does not support version %d of %s".formatted(exchange.version(), key.name));
-        if (!key.isVersionSupported(exchange.version())) {
+                "Quire does not support version %d of %s".formatted(request.version(), key.name));
+        if (!key.isVersionSupported(request.version())) {
             throw reason;
         }
-        exchange.reply(Codec.briefErrorReply(exchange.header(), body, reason));
+        request.reply(Codec.briefErrorReply(request.header(), body, reason));
     }
 }

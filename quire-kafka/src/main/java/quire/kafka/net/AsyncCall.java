@@ -34,7 +34,7 @@ final class AsyncCall {
     private static final int REPORTS_PER_SECOND = 1;
     private static final TokenBucket REPORTS = new TokenBucket(System.nanoTime());
 
-    private final InFlightRequest exchange;
+    private final InFlightRequest request;
     /** From which to word an error. */
     private volatile ByteBuffer body;
 
@@ -42,9 +42,9 @@ final class AsyncCall {
     /** Null unless {@link #body} has been given full names, which the reply must lose. */
     private volatile @Nullable Translation translation;
 
-    AsyncCall(InFlightRequest exchange, ByteBuffer body) {
-        this.exchange = exchange;
-        namespace = exchange.visitor().caller().namespace();
+    AsyncCall(InFlightRequest request, ByteBuffer body) {
+        this.request = request;
+        namespace = request.session().caller().namespace();
         this.body = ByteBuffer.allocate(body.remaining()).put(body).flip();
     }
 
@@ -53,11 +53,11 @@ final class AsyncCall {
             call(handler);
             return;
         }
-        exchange.expectLargeReply();
-        exchange.holdOthersBack();
-        exchange.inBackground(() -> {
+        request.expectLargeReply();
+        request.holdOthersBack();
+        request.inBackground(() -> {
             unlessAbandoned(() -> call(handler));
-            exchange.loop().execute(exchange::letOthersStart);
+            request.loop().execute(request::letOthersStart);
         });
     }
 
@@ -71,56 +71,56 @@ final class AsyncCall {
         } catch (ExcessiveRequestException e) {
             answer = WatchedFuture.failedFuture(e);
         }
-        if (!answer.isDone() && exchange.lane.route.cost().reply() == Cost.Reply.AWAITS_MEMBERS) {
-            body = Screen.of(exchange.header().apiKey(), exchange.version()).excerpt(body);
-            exchange.loop().execute(exchange::waitForOtherClients);
+        if (!answer.isDone() && request.channel.route.cost().reply() == Cost.Reply.AWAITS_MEMBERS) {
+            body = Screen.of(request.header().apiKey(), request.version()).excerpt(body);
+            request.loop().execute(request::waitForOtherClients);
         }
         answer.whenComplete((response, failure) -> {
             if (failure != null && Errors.maybeUnwrapException(failure) instanceof StaleMetadataException stale) {
-                exchange.loop().execute(() -> exchange.giveUp(stale.toString()));
+                request.loop().execute(() -> request.giveUp(stale.toString()));
                 return;
             }
-            Caller caller = exchange.context().caller();
+            Caller caller = request.context().caller();
             if (caller.isRevoked() && !caller.isChangingOwnLogin()) {
-                exchange.loop().execute(() -> exchange.giveUp("its login has been revoked"));
+                request.loop().execute(() -> request.giveUp("its login has been revoked"));
                 return;
             }
             Runnable reply = () -> unlessAbandoned(() -> reply(failure == null ? response : errorReply(failure)));
-            if (!exchange.isLarge()) {
-                exchange.loop().execute(reply);
-            } else if (exchange.isInBackground()) {
+            if (!request.isLarge()) {
+                request.loop().execute(reply);
+            } else if (request.isInBackground()) {
                 // At once, so that half-finished replies don't pile up in the queue.
                 reply.run();
             } else {
-                exchange.inBackground(reply);
+                request.inBackground(reply);
             }
         });
     }
 
     private void translateRequest() {
-        ApiRoute route = exchange.lane.route;
-        var names = new Translation(namespace, route.names(), route.key(), exchange.version());
+        ApiRoute route = request.channel.route;
+        var names = new Translation(namespace, route.names(), route.key(), request.version());
         body = names.ofRequest(body, route.cost().maxFrameBytes());
         translation = names;
     }
 
     private Reply encode(ApiMessage response, ObjectSerializationCache sizes, int bytes) {
         return translation instanceof Translation names
-                ? exchange.encodeEdited(response, sizes, bytes, full -> names.ofReply(response.getClass(), full, body))
-                : exchange.encode(response, sizes, bytes);
+                ? request.encodeEdited(response, sizes, bytes, full -> names.ofReply(response.getClass(), full, body))
+                : request.encode(response, sizes, bytes);
     }
 
     private void reply(ApiMessage response) {
         try {
             var sizes = new ObjectSerializationCache();
-            int bytes = response.size(sizes, exchange.version());
-            if (bytes > (exchange.allowance().isTenants() ? MAX_TENANTS_REPLY_BYTES : MAX_REPLY_BYTES)) {
+            int bytes = response.size(sizes, request.version());
+            if (bytes > (request.allowance().isTenants() ? MAX_TENANTS_REPLY_BYTES : MAX_REPLY_BYTES)) {
                 reply(errorReply(new ExcessiveRequestException(
                         "The reply would have %d bytes. Ask for less at a time.".formatted(bytes))));
-            } else if (!exchange.isInBackground() && isTooMuchForNow(bytes)) {
-                exchange.inBackground(() -> unlessAbandoned(() -> reply(response)));
+            } else if (!request.isInBackground() && isTooMuchForNow(bytes)) {
+                request.inBackground(() -> unlessAbandoned(() -> reply(response)));
             } else {
-                exchange.finishFromAnyThread(encode(response, sizes, bytes));
+                request.finishFromAnyThread(encode(response, sizes, bytes));
             }
         } catch (RuntimeException e) {
             report("Could not encode the reply to {}", e);
@@ -130,7 +130,7 @@ final class AsyncCall {
 
     private boolean isTooMuchForNow(int bytes) {
         return bytes > LARGE_REPLY_BYTES
-                || (bytes > ReplyMemory.LIGHT_BYTES && exchange.replies().isExhausted());
+                || (bytes > ReplyMemory.LIGHT_BYTES && request.replies().isExhausted());
     }
 
     private ApiMessage errorReply(Throwable failure) {
@@ -138,7 +138,7 @@ final class AsyncCall {
         if (!(cause instanceof ApiException)) {
             report("Could not serve {}", cause);
         }
-        return Codec.errorReply(exchange, body, cause);
+        return Codec.errorReply(request, body, cause);
     }
 
     /** A client that has found a way to cause one can do so with every request, and must not fill the disk that way. */
@@ -149,18 +149,18 @@ final class AsyncCall {
             }
             REPORTS.spend(1, REPORTS_PER_SECOND, System.nanoTime());
         }
-        LOG.error(problem, exchange.header().apiKey(), cause);
+        LOG.error(problem, request.header().apiKey(), cause);
     }
 
     private void unlessAbandoned(Runnable step) {
-        if (exchange.isAbandoned()) {
-            exchange.finishFromAnyThread(null);
+        if (request.isAbandoned()) {
+            request.finishFromAnyThread(null);
             return;
         }
         try {
             step.run();
         } catch (RuntimeException e) {
-            exchange.loop().execute(() -> exchange.giveUp(e.toString()));
+            request.loop().execute(() -> request.giveUp(e.toString()));
         }
     }
 }

@@ -72,12 +72,12 @@ public final class ClientPort {
                 };
         allocator = new PooledByteBufAllocator(
                 true, 0, config.loops().count(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
-        var dismissals = new DisconnectThrottle(
+        var disconnects = new DisconnectThrottle(
                 () -> broker.cluster().topology().journals().stream().anyMatch(row -> broker.led(row.id()) != null),
                 System.nanoTime());
         var huge = new HugeRequests();
         group.forEach(
-                executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, dismissals, huge)));
+                executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, disconnects, huge)));
         replyQueues = new ReplyQueueWatch(
                 loops.values().stream().map(loop -> loop.replySamples).toList());
     }

@@ -32,14 +32,14 @@ public final class Codec {
     }
 
     /** The reply that tells a client of this error in every place where its request expects one. */
-    static ApiMessage errorReply(InFlightRequest exchange, ByteBuffer body, Throwable error) {
+    static ApiMessage errorReply(InFlightRequest inFlight, ByteBuffer body, Throwable error) {
         if (error instanceof ExcessiveRequestException) {
             // Finding that out can take as long as serving the largest request would.
-            exchange.allowance().chargeItems(Screen.ITEMS_ON_LOOP);
-            return briefErrorReply(exchange.header(), body, error);
+            inFlight.allowance().chargeItems(Screen.ITEMS_ON_LOOP);
+            return briefErrorReply(inFlight.header(), body, error);
         }
-        RequestHeader header = exchange.header();
-        Screen.of(header.apiKey(), header.apiVersion()).check(body, exchange.partitionsToAllowFor());
+        RequestHeader header = inFlight.header();
+        Screen.of(header.apiKey(), header.apiVersion()).check(body, inFlight.partitionsToAllowFor());
         AbstractRequest request = parseRequest(header, body.duplicate());
         return wouldCrowdErrorReply(request.data())
                 ? briefErrorReply(header, body, error)

@@ -50,7 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         STARTED,
         NEEDS_BYTES,
         BLOCKED,
-        /** The same, and what is behind a request will decide whether it is carried out. See {@link HangUpWatch#presence}. */
+        /** The same, and what is behind a request will decide whether it is carried out. See {@link HangUpWatch#cancellation}. */
         BLOCKED_IN_DOUBT
     }
 
@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The client wanted another node, which the front door can't reach. */
     final boolean standsIn;
 
-    final ClientSession visitor;
+    final ClientSession session;
     final ConnectionAllowance allowance;
     final HangUpWatch hangUps;
     final Throttle throttle;
@@ -76,9 +76,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     final long openedNanos = System.nanoTime();
 
-    private final RequestBuffer inbox;
-    private final RequestReader intake;
-    private final ResponseQueue outbox;
+    private final RequestBuffer buffer;
+    private final RequestReader reader;
+    private final ResponseQueue responses;
     private final StallWatch stalls;
     private final TinyRecordGate gate = new TinyRecordGate(this);
     private final Runnable attend = this::attend;
@@ -98,28 +98,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Negative until it has carried an idempotent producer's batch to a journal. */
     private long sparedUntilSeconds = -1;
 
-    Connection(SocketChannel channel, InetSocketAddress client, boolean standsIn, Loop loop, ClientSession visitor) {
+    Connection(SocketChannel channel, InetSocketAddress client, boolean standsIn, Loop loop, ClientSession session) {
         this.channel = channel;
         this.loop = loop;
-        this.visitor = visitor;
-        allowance = visitor.allowance();
+        this.session = session;
+        allowance = session.allowance();
         this.client = client;
         this.standsIn = standsIn;
-        caller = visitor.caller();
+        caller = session.caller();
         share = loop.shares.join(caller.tenant());
-        inbox = new RequestBuffer(loop.allocator());
-        intake = new RequestReader(this, inbox);
-        outbox = new ResponseQueue(channel, loop, share.replies(), this::attendSoon);
-        stalls = new StallWatch(loop, inbox, intake, outbox);
-        hangUps = new HangUpWatch(channel, this, inbox, outbox);
-        throttle = new Throttle(this, inbox);
+        buffer = new RequestBuffer(loop.allocator());
+        reader = new RequestReader(this, buffer);
+        responses = new ResponseQueue(channel, loop, share.replies(), this::attendSoon);
+        stalls = new StallWatch(loop, buffer, reader, responses);
+        hangUps = new HangUpWatch(channel, this, buffer, responses);
+        throttle = new Throttle(this, buffer);
         ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
         if (tls != null) {
             channel.pipeline().addBefore(tls.name(), null, gate);
         }
         channel.config()
                 .setRecvByteBufAllocator(new ReadSizes(
-                        intake::expectedBytes, () -> share.messages().isScarce(), tls != null));
+                        reader::expectedBytes, () -> share.messages().isScarce(), tls != null));
         loop.add(this);
     }
 
@@ -134,8 +134,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         hangUps.bytesArrived();
         stalls.arrived(bytes.readableBytes());
-        throttle.age.arrived(bytes.readableBytes(), inbox.size() == 0 && hasAnsweredAll());
-        inbox.add(bytes);
+        throttle.age.arrived(bytes.readableBytes(), buffer.size() == 0 && hasAnsweredAll());
+        buffer.add(bytes);
         startRequests();
     }
 
@@ -144,12 +144,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         state = state == State.OPEN ? State.ABANDONED : State.CLOSED;
         loop.remove(this);
         loop.shares.leave(caller.tenant());
-        outbox.clientLeft();
-        visitor.left();
+        responses.clientLeft();
+        session.left();
         if (stalls.hasIdledAsLongAsClientsDo()) {
-            intake.forEachEndpoint(Endpoint::onClosedAsIdle);
+            reader.forEachEndpoint(Endpoint::onClosedAsIdle);
         }
-        intake.forEachEndpoint(Endpoint::closed);
+        reader.forEachEndpoint(Endpoint::closed);
         attendSoon();
     }
 
@@ -172,20 +172,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     boolean hasAnsweredAll() {
-        return outbox.isEmpty();
+        return responses.isEmpty();
     }
 
     /** Any thread may ask. */
     boolean servesAMember() {
-        return intake.servesAMember();
+        return reader.servesAMember();
     }
 
     long startedCount() {
-        return outbox.expectedCount();
+        return responses.expectedCount();
     }
 
     long answeredCount() {
-        return outbox.answeredCount();
+        return responses.answeredCount();
     }
 
     Share share() {
@@ -202,8 +202,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Sends what is ready, then starts what that made room for. */
     void attend() {
         attentionDue = false;
-        outbox.flush();
-        if (state == State.DISMISSED && outbox.isEmpty() && !channel.isOutputShutdown()) {
+        responses.flush();
+        if (state == State.DISMISSED && responses.isEmpty() && !channel.isOutputShutdown()) {
             // Closing with requests unread would reset the connection, and could cost the client its last replies.
             channel.shutdownOutput();
         }
@@ -217,13 +217,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             drop(e.toString());
         }
         if (state == State.OPEN || (state == State.ABANDONED && progress != Progress.NEEDS_BYTES)) {
-            inbox.shrink(Math.max(0, intake.expectedBytes()));
+            buffer.shrink(Math.max(0, reader.expectedBytes()));
         } else {
-            intake.discardAll();
+            reader.discardAll();
             releaseLeftovers();
         }
         // Reading on while a little is blocked saves two system calls, and notices a client that leaves.
-        boolean reading = !gate.isHolding() && (progress == Progress.NEEDS_BYTES || inbox.size() < readAheadBytes());
+        boolean reading = !gate.isHolding() && (progress == Progress.NEEDS_BYTES || buffer.size() < readAheadBytes());
         if (reading != channel.config().isAutoRead()) {
             channel.config().setAutoRead(reading);
         }
@@ -236,16 +236,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void startUntilBlocked() {
-        long began = inbox.size() == 0 ? 0 : System.nanoTime();
+        long began = buffer.size() == 0 ? 0 : System.nanoTime();
         long last = began;
         while ((state == State.OPEN || state == State.ABANDONED) && (progress = startNext()) == Progress.STARTED) {
             LoopTime time = share.time();
-            long now = time != null || inbox.size() > 0 ? System.nanoTime() : began;
+            long now = time != null || buffer.size() > 0 ? System.nanoTime() : began;
             if (time != null) {
                 time.worked(last, now);
                 last = now;
             }
-            if (inbox.size() > 0 && now - began > TURN_NANOS) {
+            if (buffer.size() > 0 && now - began > TURN_NANOS) {
                 attendSoon();
                 return;
             }
@@ -253,22 +253,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private Progress startNext() {
-        ApiRoute route = intake.frontRoute();
+        ApiRoute route = reader.frontRoute();
         if (route == null) {
             return Progress.NEEDS_BYTES;
         }
-        boolean whole = inbox.missingBytes() == 0;
-        if (!whole && (inbox.size() < EARNEST_BYTES || state == State.ABANDONED)) {
+        boolean whole = buffer.missingBytes() == 0;
+        if (!whole && (buffer.size() < EARNEST_BYTES || state == State.ABANDONED)) {
             return Progress.NEEDS_BYTES;
         }
-        ApiChannel lane = intake.laneFor(route);
-        if (state == State.ABANDONED && !outlivesItsClient(lane)) {
-            intake.skip();
+        ApiChannel channel = reader.laneFor(route);
+        if (state == State.ABANDONED && !outlivesItsClient(channel)) {
+            reader.skip();
             return Progress.STARTED;
         }
-        if (!intake.hasReservation() && !mayBegin(lane)) {
-            intake.stopWaiting();
-            if (state == State.ABANDONED && lane.hasMetDebt(allowance)) {
+        if (!reader.hasReservation() && !mayBegin(channel)) {
+            reader.stopWaiting();
+            if (state == State.ABANDONED && channel.hasMetDebt(allowance)) {
                 keepLeftoversOrDrop();
             }
             return hangUps.isInDoubt(route, whole) ? Progress.BLOCKED_IN_DOUBT : Progress.BLOCKED;
@@ -276,52 +276,52 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (share.time() instanceof LoopTime time && whole && time.mustWait(attend)) {
             return Progress.BLOCKED;
         }
-        if (!intake.tryReserve(route, whole)) {
+        if (!reader.tryReserve(route, whole)) {
             keepLeftoversOrDrop();
             return Progress.BLOCKED;
         }
         if (!whole) {
             if (route.key() == ApiKeys.PRODUCE) {
-                allowance.chargeArrivingWrite(inbox.frameBytes());
+                allowance.chargeArrivingWrite(buffer.frameBytes());
             }
             return Progress.NEEDS_BYTES;
         }
-        if (visitor.isRevoked()) {
+        if (session.isRevoked()) {
             drop("its login has been revoked");
             return Progress.BLOCKED;
         }
-        intake.start(lane, outbox);
+        reader.start(channel, responses);
         return Progress.STARTED;
     }
 
     /** A client that wanted a reply sends its write again, so that one isn't kept for as long as a debt may last. */
-    private boolean outlivesItsClient(ApiChannel lane) {
-        return lane.route.onDisconnect() == OnDisconnect.CARRY_OUT
-                && (!lane.hasMetDebt(allowance)
-                        || (ProduceHead.of(inbox.frame()) instanceof ProduceHead write && !write.wantsReply()));
+    private boolean outlivesItsClient(ApiChannel channel) {
+        return channel.route.onDisconnect() == OnDisconnect.CARRY_OUT
+                && (!channel.hasMetDebt(allowance)
+                        || (ProduceHead.of(buffer.frame()) instanceof ProduceHead write && !write.wantsReply()));
     }
 
-    private boolean mayBegin(ApiChannel lane) {
-        if (visitor.caller() != caller && isConnected()) {
+    private boolean mayBegin(ApiChannel channel) {
+        if (session.caller() != caller && isConnected()) {
             loop.shares.leave(caller.tenant());
-            caller = visitor.caller();
+            caller = session.caller();
             share = loop.shares.join(caller.tenant());
-            outbox.moveTo(share.replies());
+            responses.moveTo(share.replies());
         }
         stalls.restart();
         boolean mayBeRepeated = hangUps.mayRepeatLastRequest();
         return !held
-                && !awaitsAnotherApi(lane)
+                && !awaitsAnotherApi(channel)
                 && !mayBeRepeated
-                && !lane.isFull()
-                && !outbox.isBacklogged()
-                && !throttle.holds(lane);
+                && !channel.isFull()
+                && !responses.isBacklogged()
+                && !throttle.holds(channel);
     }
 
     /** A long poll is cut short, so that a client which uses one connection for everything doesn't wait it out. */
-    private boolean awaitsAnotherApi(ApiChannel lane) {
-        ApiChannel busy = outbox.busyLane();
-        if (busy == null || busy == lane) {
+    private boolean awaitsAnotherApi(ApiChannel channel) {
+        ApiChannel busy = responses.busyLane();
+        if (busy == null || busy == channel) {
             return false;
         }
         busy.endpoint.hurry();
@@ -330,7 +330,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void keepLeftoversOrDrop() {
         if (state == State.ABANDONED && leftoverBytes == 0 && caller.tenant() instanceof String tenant) {
-            long bytes = EARNEST_BYTES + inbox.size();
+            long bytes = EARNEST_BYTES + buffer.size();
             if (loop.shares.leftovers().tryKeep(tenant, bytes)) {
                 leftoverBytes = bytes;
             } else {
@@ -346,11 +346,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void finished(InFlightRequest exchange) {
-        if (inbox.size() == 0) {
+    void finished(InFlightRequest request) {
+        if (buffer.size() == 0) {
             stalls.restart();
         }
-        outbox.finished(exchange);
+        responses.finished(request);
         attendSoon();
     }
 
@@ -365,7 +365,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     boolean mayBeSentAway() {
-        return loop.dismissals.mayDismiss(openedNanos, wasServed, System.nanoTime()) && !isSpared();
+        return loop.disconnects.mayDismiss(openedNanos, wasServed, System.nanoTime()) && !isSpared();
     }
 
     void hold(boolean hold) {
@@ -379,8 +379,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Void> dismiss() {
         if (state == State.OPEN) {
             state = State.DISMISSED;
-            intake.forEachEndpoint(Endpoint::hurry);
-            loop.alarms().set(new LongPollTimers.Alarm(channel::close), FAREWELL_MILLIS);
+            reader.forEachEndpoint(Endpoint::hurry);
+            loop.timers().set(new LongPollTimers.Alarm(channel::close), FAREWELL_MILLIS);
             attendSoon();
         }
         CompletableFuture<Void> closed = new WatchedFuture<>();
@@ -392,12 +392,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         LOG.debug("Closing the connection from {}: {}", client, reason);
         loop.counters.dropped.add(1);
         state = State.CLOSED;
-        outbox.flush();
+        responses.flush();
         channel.close();
     }
 
     /** Asked once a second. */
     boolean isOverdue() {
-        return visitor.mustLeave() || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share);
+        return session.mustLeave() || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share);
     }
 }

@@ -11,7 +11,7 @@ public interface Endpoint {
      *
      * @param body valid only during the call
      */
-    void serve(InFlightRequest exchange, ByteBuffer body);
+    void serve(InFlightRequest request, ByteBuffer body);
 
     /** A request that is waiting by choice should stop, since a later request or a close are waiting for it. */
     default void hurry() {}

@@ -12,11 +12,11 @@ import quire.model.WatchedFuture;
 /** Runs a handler: on the loop if the request is small, and otherwise in the background. */
 public record HandlerEndpoint(ApiSpec spec, ApiSpec.Handler<ApiMessage> handler) implements Endpoint {
     @Override
-    public void serve(InFlightRequest exchange, ByteBuffer body) {
-        exchange.handle(body, spec.cost().reply() == Cost.Reply.REPORT, kept -> {
-            ApiMessage request = exchange.parse(spec.key().messageType.newRequest(), kept);
+    public void serve(InFlightRequest inFlight, ByteBuffer body) {
+        inFlight.handle(body, spec.cost().reply() == Cost.Reply.REPORT, kept -> {
+            ApiMessage request = inFlight.parse(spec.key().messageType.newRequest(), kept);
             try {
-                RequestContext context = exchange.context();
+                RequestContext context = inFlight.context();
                 return spec.onDisconnect() == OnDisconnect.CANCEL
                         ? context.onceSettled(() -> handler.apply(context, request))
                         : handler.apply(context, request);

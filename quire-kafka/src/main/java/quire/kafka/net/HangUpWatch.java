@@ -17,28 +17,28 @@ final class HangUpWatch {
     private final SocketChannel channel;
     private final InetSocketAddress client;
     private final Loop loop;
-    private final RequestBuffer inbox;
-    private final ResponseQueue outbox;
+    private final RequestBuffer buffer;
+    private final ResponseQueue responses;
     private final LateBytes lateBytes = new LateBytes(System.nanoTime());
 
-    /** The last request began in {@link quire.kafka.Doubt}, so it may wait and try again. None may overtake it. */
+    /** The last request began in {@link quire.kafka.LateRequestCheck}, so it may wait and try again. None may overtake it. */
     private boolean mayBeRepeated;
 
-    HangUpWatch(SocketChannel channel, Connection connection, RequestBuffer inbox, ResponseQueue outbox) {
+    HangUpWatch(SocketChannel channel, Connection connection, RequestBuffer buffer, ResponseQueue responses) {
         this.channel = channel;
         client = connection.client;
         loop = connection.loop;
-        this.inbox = inbox;
-        this.outbox = outbox;
+        this.buffer = buffer;
+        this.responses = responses;
     }
 
     /** Before they are added to the inbox. */
     void bytesArrived() {
-        lateBytes.arrived(System.nanoTime(), inbox.size() > 0);
+        lateBytes.arrived(System.nanoTime(), buffer.size() > 0);
     }
 
     boolean mayRepeatLastRequest() {
-        mayBeRepeated = mayBeRepeated && outbox.busyLane() != null;
+        mayBeRepeated = mayBeRepeated && responses.busyLane() != null;
         return mayBeRepeated;
     }
 
@@ -48,19 +48,19 @@ final class HangUpWatch {
     }
 
     /** For the request that is about to start, and has left the inbox. */
-    RequestCancellation presence(ApiRoute route) {
+    RequestCancellation cancellation(ApiRoute route) {
         RequestCancellation socket = new SocketCancellation(channel);
         if (!route.doesHarmLate() || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)) {
             return socket;
         }
-        var doubt = new ConnectionDoubt(loop, lateBytes, silentFrom, socket, () -> mayHideHangUp(route));
+        var doubt = new ConnectionLateCheck(loop, lateBytes, silentFrom, socket, () -> mayHideHangUp(route));
         mayBeRepeated = !doubt.settleIfDue();
         return doubt;
     }
 
     /** Runs the task when the kernel should know of a hang-up, even one that is stuck behind unread requests. A reply must be due. */
     void probeClient(Runnable task) {
-        outbox.sendFirstByteAhead();
+        responses.sendFirstByteAhead();
         long millis = TcpInfo.roundTripMicros(channel)
                 .filter(_ -> !isBehindADoor())
                 .map(micros -> 2 + 2L * micros / 1000)
@@ -80,7 +80,7 @@ final class HangUpWatch {
     /** Whether we have stopped reading, so that a hang-up can be stuck behind the rest. */
     private boolean mayHideHangUp(ApiRoute route) {
         // Consumers do send large look-ups of offsets behind their commits and joins, but those fill no socket.
-        return inbox.size() >= Connection.EARNEST_BYTES
-                && inbox.hasBulk(route.key(), route.onDisconnect() == OnDisconnect.CANCEL_FOR_CONSUMER);
+        return buffer.size() >= Connection.EARNEST_BYTES
+                && buffer.hasBulk(route.key(), route.onDisconnect() == OnDisconnect.CANCEL_FOR_CONSUMER);
     }
 }

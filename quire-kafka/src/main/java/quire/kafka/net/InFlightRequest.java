@@ -33,13 +33,13 @@ public final class InFlightRequest {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    final ApiChannel lane;
+    final ApiChannel channel;
     private final Connection connection;
     private final RequestHeader header;
-    private final RequestCost demand;
+    private final RequestCost cost;
     private final RequestMemory.Reservation memory;
     private final Share share;
-    private final RequestCancellation presence;
+    private final RequestCancellation cancellation;
     private final boolean wasLeftUnread;
     /** What its own latest charge left its tenant owing. */
     private volatile int admittedDebtMillis;
@@ -52,19 +52,19 @@ public final class InFlightRequest {
 
     InFlightRequest(
             Connection connection,
-            ApiChannel lane,
+            ApiChannel channel,
             RequestHeader header,
-            RequestCost demand,
+            RequestCost cost,
             RequestMemory.Reservation memory) {
         this.connection = connection;
-        this.lane = lane;
+        this.channel = channel;
         this.header = header;
-        this.demand = demand;
+        this.cost = cost;
         this.memory = memory;
         share = connection.share();
-        presence = connection.hangUps.presence(lane.route);
-        wasLeftUnread = lane.wasLeftUnread;
-        admittedDebtMillis = allowance().chargeRequest(header.apiKey(), demand.frameBytes(), demand.items());
+        cancellation = connection.hangUps.cancellation(channel.route);
+        wasLeftUnread = channel.wasLeftUnread;
+        admittedDebtMillis = allowance().chargeRequest(header.apiKey(), cost.frameBytes(), cost.items());
     }
 
     public RequestHeader header() {
@@ -75,8 +75,8 @@ public final class InFlightRequest {
         return header.apiVersion();
     }
 
-    public ClientSession visitor() {
-        return connection.visitor;
+    public ClientSession session() {
+        return connection.session;
     }
 
     public ConnectionAllowance allowance() {
@@ -89,7 +89,7 @@ public final class InFlightRequest {
 
     /** @throws org.apache.kafka.common.errors.InvalidRequestException if the body is malformed or excessive */
     public <R extends ApiMessage> R parse(R empty, ByteBuffer body) {
-        return demand.items() <= (header.apiKey() == ApiKeys.FETCH ? FEW_FETCH_ITEMS : Screen.FEW_ITEMS)
+        return cost.items() <= (header.apiKey() == ApiKeys.FETCH ? FEW_FETCH_ITEMS : Screen.FEW_ITEMS)
                 ? Codec.parseScreened(empty, body, version())
                 : Codec.parse(empty, body, version(), partitionsToAllowFor());
     }
@@ -138,8 +138,8 @@ public final class InFlightRequest {
     /** For a write that wants a reply, and whose client may have given up unseen. If so, the connection is closed instead. */
     public void ifClientStillWaits(Runnable task) {
         connection.hangUps.probeClient(guarded(() -> {
-            if (presence.isGone()) {
-                allowance().refundWrite(demand.frameBytes());
+            if (cancellation.isGone()) {
+                allowance().refundWrite(cost.frameBytes());
                 giveUp("it left while its tenant was over its quota");
             } else {
                 task.run();
@@ -164,12 +164,12 @@ public final class InFlightRequest {
         return new RequestContext(
                 header,
                 connection.client,
-                visitor().caller().principal(),
+                session().caller().principal(),
                 large ? background : loop(),
                 background,
                 allowance(),
                 connection::isConnected,
-                presence,
+                cancellation,
                 connection.software,
                 connection.standsIn,
                 connectedNanos());
@@ -291,7 +291,7 @@ public final class InFlightRequest {
         }
         if (allowance().isTenants()) {
             var notes = new RefusalNotes(
-                    visitor().caller(), header.apiKey(), allowance().refusals());
+                    session().caller(), header.apiKey(), allowance().refusals());
             notes.search(response, bytes);
             if (throttleMillis > 0) {
                 notes.noteThrottling(allowance().quotaInDebt(header.apiKey()));
@@ -302,7 +302,7 @@ public final class InFlightRequest {
     /** A client may send nothing for as long as it is told, not even acknowledgements or heartbeats. */
     private int silenceMillis(int debtMillis) {
         if (header.apiKey() == ApiKeys.SHARE_FETCH) {
-            return lane.route.waitMillis(allowance());
+            return channel.route.waitMillis(allowance());
         }
         return isFromMember() && header.apiKey() != ApiKeys.PRODUCE ? 0 : debtMillis;
     }
@@ -337,7 +337,7 @@ public final class InFlightRequest {
     /** From here on it holds little, and nothing once its client has gone. */
     void waitForOtherClients() {
         waitsForOtherClients = true;
-        memory.shrinkTo(isAbandoned() ? 0 : demand.memoryToWait());
+        memory.shrinkTo(isAbandoned() ? 0 : cost.memoryToWait());
     }
 
     void clientLeft() {
@@ -357,13 +357,13 @@ public final class InFlightRequest {
 
     /** Leaves the connection's next request of this kind unread for up to so long. */
     public void pauseItsKind(long millis) {
-        lane.pause(millis);
+        channel.pause(millis);
     }
 
     private int debtMillis() {
         boolean isFetch = header.apiKey() == ApiKeys.FETCH || header.apiKey() == ApiKeys.SHARE_FETCH;
         return Math.max(
-                lane.route.waitMillis(allowance()), isFetch ? allowance().fetchHoldMillis() : 0);
+                channel.route.waitMillis(allowance()), isFetch ? allowance().fetchHoldMillis() : 0);
     }
 
     /** Runs the task on the loop, once the debt that holds up such requests is paid, or no answer is awaited any more. */
@@ -374,7 +374,7 @@ public final class InFlightRequest {
     /** The same for a write that has met a debt only now that its topics are known. */
     public void afterDebt(int timeoutMillis, boolean isIdempotent, Runnable task) {
         var head = new ProduceHead(version(), !outlivesClient, timeoutMillis, isIdempotent);
-        after(() -> connection.throttle.debtMillis(lane.route, head), task);
+        after(() -> connection.throttle.debtMillis(channel.route, head), task);
     }
 
     private void after(IntSupplier wait, Runnable task) {
@@ -382,7 +382,7 @@ public final class InFlightRequest {
         if (waitMillis == 0) {
             task.run();
         } else {
-            loop().alarms()
+            loop().timers()
                     .set(
                             new LongPollTimers.Alarm(() -> after(wait, task)),
                             Math.min(waitMillis, Throttle.RECHECK_QUOTA_MILLIS));
@@ -435,7 +435,7 @@ public final class InFlightRequest {
     public void handle(
             ByteBuffer body, boolean largeAnyway, Function<ByteBuffer, CompletableFuture<? extends ApiMessage>> start) {
         new AsyncCall(this, body)
-                .start(largeAnyway || (allowance().isTenants() && demand.items() > Screen.FEW_ITEMS), start);
+                .start(largeAnyway || (allowance().isTenants() && cost.items() > Screen.FEW_ITEMS), start);
     }
 
     /** Closes the connection, and starts nothing more of what it has sent. */

@@ -46,11 +46,11 @@ public final class Loop implements ReadBarrier.Scheduler {
     final ReplySamples replySamples = new ReplySamples();
     final Shares shares;
     final KafkaConfig config;
-    final DisconnectThrottle dismissals;
+    final DisconnectThrottle disconnects;
 
     private final EventLoop eventLoop;
     private final ByteBufAllocator allocator;
-    private final LongPollTimers alarms;
+    private final LongPollTimers timers;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> bulkMail = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
@@ -64,14 +64,14 @@ public final class Loop implements ReadBarrier.Scheduler {
             EventLoop eventLoop,
             ByteBufAllocator allocator,
             KafkaConfig config,
-            DisconnectThrottle dismissals,
+            DisconnectThrottle disconnects,
             HugeRequests huge) {
         this.eventLoop = eventLoop;
         this.allocator = allocator;
         this.config = config;
-        this.dismissals = dismissals;
+        this.disconnects = disconnects;
         shares = new Shares(config.limits().memoryBytes() / config.loops().count(), huge, this, this::executeBulk);
-        alarms = new LongPollTimers(eventLoop, this::executeBulk);
+        timers = new LongPollTimers(eventLoop, this::executeBulk);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
     }
 
@@ -86,7 +86,7 @@ public final class Loop implements ReadBarrier.Scheduler {
     @Override
     public Runnable after(int millis, Runnable task) {
         var alarm = new LongPollTimers.Alarm(task);
-        alarms.set(alarm, millis);
+        timers.set(alarm, millis);
         return alarm::cancel;
     }
 
@@ -100,8 +100,8 @@ public final class Loop implements ReadBarrier.Scheduler {
         return allocator;
     }
 
-    public LongPollTimers alarms() {
-        return alarms;
+    public LongPollTimers timers() {
+        return timers;
     }
 
     /** For the node's own long tasks. A request's go to its caller's share. */

@@ -59,7 +59,7 @@ public final class RequestBacklog {
                     || (looksWithAllStarted == LOOKS_IN_A_ROW && connection.answeredCount() >= started)) {
                 done.complete(null);
             } else if (!isGivenUp.getAsBoolean()) {
-                connection.loop.alarms().set(alarm, LOOK_MILLIS);
+                connection.loop.timers().set(alarm, LOOK_MILLIS);
             }
         }
     }

@@ -32,7 +32,7 @@ final class RequestReader {
             ApiKeys.STREAMS_GROUP_HEARTBEAT);
 
     private final Connection connection;
-    private final RequestBuffer inbox;
+    private final RequestBuffer buffer;
     private final List<ApiChannel> lanes = new ArrayList<>(2);
     private final Runnable retry;
     private volatile boolean servesAMember;
@@ -40,27 +40,28 @@ final class RequestReader {
     /** Both are for the frame at the front of the inbox. */
     private RequestMemory.@Nullable Reservation memory;
 
-    private @Nullable RequestCost demand;
+    private @Nullable RequestCost cost;
 
-    RequestReader(Connection connection, RequestBuffer inbox) {
+    RequestReader(Connection connection, RequestBuffer buffer) {
         this.connection = connection;
-        this.inbox = inbox;
+        this.buffer = buffer;
         retry = connection::attend;
     }
 
     /** Null until enough of the frame at the front has come. Throws if it is one that must close the connection. */
     @Nullable
     ApiRoute frontRoute() {
-        int leastBytes = connection.visitor.sendsBareSasl() ? 0 : RequestBuffer.PREFIX_BYTES;
-        if (inbox.hasLength() && inbox.frameBytes() < leastBytes) {
-            throw new InvalidRequestException("a request can't be " + inbox.frameBytes() + " bytes long");
+        int leastBytes = connection.session.sendsBareSasl() ? 0 : RequestBuffer.PREFIX_BYTES;
+        if (buffer.hasLength() && buffer.frameBytes() < leastBytes) {
+            throw new InvalidRequestException("a request can't be " + buffer.frameBytes() + " bytes long");
         }
-        if (inbox.size() < RequestBuffer.PREFIX_BYTES) {
+        if (buffer.size() < RequestBuffer.PREFIX_BYTES) {
             return null;
         }
         ApiRoute route = findRoute();
-        if (inbox.frameBytes() > route.maxFrameBytesFor(connection.visitor.caller())) {
-            throw new InvalidRequestException("a request of " + inbox.frameBytes() + " bytes is too large for its API");
+        if (buffer.frameBytes() > route.maxFrameBytesFor(connection.session.caller())) {
+            throw new InvalidRequestException(
+                    "a request of " + buffer.frameBytes() + " bytes is too large for its API");
         }
         return route;
     }
@@ -84,11 +85,11 @@ final class RequestReader {
     }
 
     boolean expectsSilence() {
-        return lanes.stream().anyMatch(lane -> lane.endpoint.expectsSilence());
+        return lanes.stream().anyMatch(channel -> channel.endpoint.expectsSilence());
     }
 
     void forEachEndpoint(Consumer<Endpoint> action) {
-        lanes.forEach(lane -> action.accept(lane.endpoint));
+        lanes.forEach(channel -> action.accept(channel.endpoint));
     }
 
     boolean hasReservation() {
@@ -101,27 +102,27 @@ final class RequestReader {
             Share share = connection.share();
             memory = (RequestCost.isOnLoop(route.key()) ? share.messages() : share.questions()).reservation(retry);
         }
-        if (inbox.frameBytes() > HugeRequests.ABOVE_BYTES && route.key() == ApiKeys.PRODUCE && !memory.tryTakeTurn()) {
+        if (buffer.frameBytes() > HugeRequests.ABOVE_BYTES && route.key() == ApiKeys.PRODUCE && !memory.tryTakeTurn()) {
             return false;
         }
-        if (whole && demand == null) {
-            demand = measure();
+        if (whole && cost == null) {
+            cost = measure();
         }
         return memory.tryGrowTo(
-                demand == null
-                        ? RequestCost.memoryToRead(inbox.frameBytes())
-                        : demand.memoryToServe(route.cost(), connection.allowance.isTenants()));
+                cost == null
+                        ? RequestCost.memoryToRead(buffer.frameBytes())
+                        : cost.memoryToServe(route.cost(), connection.allowance.isTenants()));
     }
 
     private RequestCost measure() {
-        if (connection.visitor.sendsBareSasl()) {
-            return new RequestCost(BARE_SASL.apiKey(), inbox.frameBytes(), 0, 0);
+        if (connection.session.sendsBareSasl()) {
+            return new RequestCost(BARE_SASL.apiKey(), buffer.frameBytes(), 0, 0);
         }
-        ApiKeys key = ApiKeys.forId(inbox.apiKey());
+        ApiKeys key = ApiKeys.forId(buffer.apiKey());
         try {
-            return RequestCost.of(key, inbox.apiVersion(), inbox.frame(), connection.allowance);
+            return RequestCost.of(key, buffer.apiVersion(), buffer.frame(), connection.allowance);
         } catch (InvalidRequestException e) {
-            connection.allowance.chargeRequest(key, inbox.frameBytes(), 0);
+            connection.allowance.chargeRequest(key, buffer.frameBytes(), 0);
             throw e;
         }
     }
@@ -135,7 +136,7 @@ final class RequestReader {
 
     /** How much of the frame at the front is still to come, if memory is reserved for it; else -1. */
     int expectedBytes() {
-        return hasReservation() ? inbox.missingBytes() : -1;
+        return hasReservation() ? buffer.missingBytes() : -1;
     }
 
     boolean holdsMemoryThatOthersAwait() {
@@ -152,52 +153,52 @@ final class RequestReader {
     }
 
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
-    void start(ApiChannel lane, ResponseQueue outbox) {
-        connection.visitor.beforeRequest();
-        ByteBuffer frame = inbox.frame();
-        RequestHeader header = connection.visitor.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
-        RequestCost measured = Objects.requireNonNull(demand);
-        inbox.skipFrame();
-        InFlightRequest exchange =
-                new InFlightRequest(connection, lane, header, measured, Objects.requireNonNull(memory));
+    void start(ApiChannel channel, ResponseQueue responses) {
+        connection.session.beforeRequest();
+        ByteBuffer frame = buffer.frame();
+        RequestHeader header = connection.session.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
+        RequestCost measured = Objects.requireNonNull(cost);
+        buffer.skipFrame();
+        InFlightRequest request =
+                new InFlightRequest(connection, channel, header, measured, Objects.requireNonNull(memory));
         memory = null;
-        demand = null;
-        lane.started();
-        outbox.expect(exchange);
+        cost = null;
+        channel.started();
+        responses.expect(request);
         connection.loop.counters.requests.add(1);
         if (header.apiKey() == ApiKeys.OFFSET_FOR_LEADER_EPOCH) {
             forEachEndpoint(Endpoint::onEpochQuestion);
         }
         try {
-            serve(exchange, measured, frame);
+            serve(request, measured, frame);
         } catch (RuntimeException e) {
-            if (!exchange.isFinished()) {
-                exchange.finishWithoutReply();
+            if (!request.isFinished()) {
+                request.finishWithoutReply();
             }
             throw e;
         }
     }
 
-    private static void serve(InFlightRequest exchange, RequestCost demand, ByteBuffer body) {
+    private static void serve(InFlightRequest request, RequestCost cost, ByteBuffer body) {
         try {
-            if (demand.isExcessive()) {
-                throw ExcessiveRequestException.listingMoreThan(demand.maxItems());
+            if (cost.isExcessive()) {
+                throw ExcessiveRequestException.listingMoreThan(cost.maxItems());
             }
-            exchange.lane.endpoint.serve(exchange, body.duplicate());
+            request.channel.endpoint.serve(request, body.duplicate());
         } catch (ExcessiveRequestException e) {
-            exchange.refuse(body, e);
+            request.refuse(body, e);
         }
     }
 
     /** Drops the frame at the front, which must be whole. */
     void skip() {
         cancelReservation();
-        inbox.skipFrame();
+        buffer.skipFrame();
     }
 
     void discardAll() {
         cancelReservation();
-        inbox.clear();
+        buffer.clear();
     }
 
     private void cancelReservation() {
@@ -205,13 +206,13 @@ final class RequestReader {
             memory.release();
         }
         memory = null;
-        demand = null;
+        cost = null;
     }
 
     private ApiRoute findRoute() {
-        ApiRoutes routes = connection.visitor.routes();
-        return connection.visitor.sendsBareSasl()
+        ApiRoutes routes = connection.session.routes();
+        return connection.session.sendsBareSasl()
                 ? routes.find(BARE_SASL.apiKey().id, BARE_SASL.apiVersion())
-                : routes.find(inbox.apiKey(), inbox.apiVersion());
+                : routes.find(buffer.apiKey(), buffer.apiVersion());
     }
 }

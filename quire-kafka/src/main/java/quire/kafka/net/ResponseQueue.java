@@ -22,7 +22,7 @@ final class ResponseQueue {
     private final Supplier<Optional<TcpInfo>> tcpInfo;
     private final Loop loop;
     private final Runnable onDrained;
-    private final Deque<InFlightRequest> exchanges = new ArrayDeque<>(2);
+    private final Deque<InFlightRequest> requests = new ArrayDeque<>(2);
     private ReplyMemory memory;
     private long expectedCount;
     private int finishedCount;
@@ -53,11 +53,11 @@ final class ResponseQueue {
     }
 
     void clientLeft() {
-        exchanges.forEach(InFlightRequest::clientLeft);
+        requests.forEach(InFlightRequest::clientLeft);
     }
 
-    void expect(InFlightRequest exchange) {
-        exchanges.add(exchange);
+    void expect(InFlightRequest request) {
+        requests.add(request);
         expectedCount++;
     }
 
@@ -66,12 +66,12 @@ final class ResponseQueue {
     }
 
     long answeredCount() {
-        return expectedCount - exchanges.size();
+        return expectedCount - requests.size();
     }
 
-    void finished(InFlightRequest exchange) {
+    void finished(InFlightRequest request) {
         finishedCount++;
-        Reply reply = exchange.encodedReply();
+        Reply reply = request.encodedReply();
         if (reply != null) {
             charge(reply.sizeBytes);
         }
@@ -81,11 +81,11 @@ final class ResponseQueue {
     void flush() {
         ChannelFuture last = null;
         long bytes = 0;
-        while (!exchanges.isEmpty() && exchanges.element().isFinished()) {
-            InFlightRequest exchange = exchanges.remove();
-            exchange.lane.answered();
+        while (!requests.isEmpty() && requests.element().isFinished()) {
+            InFlightRequest request = requests.remove();
+            request.channel.answered();
             finishedCount--;
-            Reply reply = exchange.encodedReply();
+            Reply reply = request.encodedReply();
             if (reply != null) {
                 bytes += reply.sizeBytes;
                 if (hasSentFirstByte && reply.pieces.getFirst().readByte() != 0) {
@@ -144,7 +144,7 @@ final class ResponseQueue {
     /** The API of the unfinished requests, if there are any. They are never of two. */
     @Nullable
     ApiChannel busyLane() {
-        return finishedCount < exchanges.size() ? exchanges.getLast().lane : null;
+        return finishedCount < requests.size() ? requests.getLast().channel : null;
     }
 
     boolean isBacklogged() {
@@ -152,7 +152,7 @@ final class ResponseQueue {
     }
 
     boolean isEmpty() {
-        return exchanges.isEmpty() && bytesInSocket == 0;
+        return requests.isEmpty() && bytesInSocket == 0;
     }
 
     /** Asked once a second. How long the client has failed to read at this rate, which it can't do in advance. */

@@ -37,8 +37,8 @@ public final class StaleMetadataDisconnector implements Endpoint {
     }
 
     @Override
-    public void serve(InFlightRequest exchange, ByteBuffer body) {
-        endpoint.serve(exchange, body);
+    public void serve(InFlightRequest request, ByteBuffer body) {
+        endpoint.serve(request, body);
         if (broker.servingState() != ServingState.CONTROLLER_UNREACHABLE) {
             asksWhileAdrift = 0;
             return;
@@ -47,7 +47,7 @@ public final class StaleMetadataDisconnector implements Endpoint {
         asksWhileAdrift = now - lastAskNanos < REPEAT_NANOS ? asksWhileAdrift + 1 : 1;
         lastAskNanos = now;
         if (asksWhileAdrift >= ASKS_BEFORE_NUDGE) {
-            exchange.sendClientAway();
+            request.sendClientAway();
         }
     }
 }

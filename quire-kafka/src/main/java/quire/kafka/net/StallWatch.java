@@ -17,9 +17,9 @@ final class StallWatch {
     private static final int HUGE_REQUEST_HASTE = 128;
 
     private final Loop loop;
-    private final RequestBuffer inbox;
-    private final RequestReader intake;
-    private final ResponseQueue outbox;
+    private final RequestBuffer buffer;
+    private final RequestReader reader;
+    private final ResponseQueue responses;
 
     /** When we began to wait for the client to send its next request, or the rest of it. Progress brings it forward. */
     private long waitingSinceSeconds;
@@ -27,11 +27,11 @@ final class StallWatch {
     /** Progress that doesn't yet amount to a second. */
     private long uncreditedBytes;
 
-    StallWatch(Loop loop, RequestBuffer inbox, RequestReader intake, ResponseQueue outbox) {
+    StallWatch(Loop loop, RequestBuffer buffer, RequestReader reader, ResponseQueue responses) {
         this.loop = loop;
-        this.inbox = inbox;
-        this.intake = intake;
-        this.outbox = outbox;
+        this.buffer = buffer;
+        this.reader = reader;
+        this.responses = responses;
         waitingSinceSeconds = loop.seconds();
     }
 
@@ -42,10 +42,10 @@ final class StallWatch {
 
     /** Before they are added to the inbox. */
     void arrived(int bytes) {
-        if (inbox.size() == 0) {
+        if (buffer.size() == 0) {
             restart();
-        } else if (!intake.holdsOverdraftThatOthersAwait()) {
-            credit(bytes / (intake.holdsTurnThatOthersAwait() ? HUGE_REQUEST_HASTE : 1));
+        } else if (!reader.holdsOverdraftThatOthersAwait()) {
+            credit(bytes / (reader.holdsTurnThatOthersAwait() ? HUGE_REQUEST_HASTE : 1));
         }
     }
 
@@ -66,17 +66,17 @@ final class StallWatch {
     boolean isOverdue(boolean needsBytes, Share share) {
         long stall = loop.config.limits().stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
-        if (outbox.secondsSlowerThan(LEAST_BYTES_PER_SECOND) > stall
-                || (share.replies().isExhausted() && outbox.stalledSeconds() > scarceStall)) {
+        if (responses.secondsSlowerThan(LEAST_BYTES_PER_SECOND) > stall
+                || (share.replies().isExhausted() && responses.stalledSeconds() > scarceStall)) {
             return true;
         }
         long waited = loop.seconds() - waitingSinceSeconds;
-        if (inbox.size() == 0) {
-            return outbox.isEmpty()
+        if (buffer.size() == 0) {
+            return responses.isEmpty()
                     && waited > loop.config.limits().idleTimeout().toSeconds()
-                    && !intake.expectsSilence();
+                    && !reader.expectsSilence();
         }
-        boolean inTheWay = intake.holdsMemoryThatOthersAwait();
+        boolean inTheWay = reader.holdsMemoryThatOthersAwait();
         return needsBytes && waited > (inTheWay ? scarceStall : stall);
     }
 }

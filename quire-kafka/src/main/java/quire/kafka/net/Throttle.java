@@ -47,29 +47,31 @@ final class Throttle {
 
     private final Connection connection;
     private final ConnectionAllowance allowance;
-    private final RequestBuffer inbox;
+    private final RequestBuffer buffer;
     private final LongPollTimers.Alarm alarm;
     private long lastHeartbeatNanos;
     private boolean isLeaving;
 
-    Throttle(Connection connection, RequestBuffer inbox) {
+    Throttle(Connection connection, RequestBuffer buffer) {
         this.connection = connection;
-        this.inbox = inbox;
+        this.buffer = buffer;
         allowance = connection.allowance;
         alarm = new LongPollTimers.Alarm(connection::attendSoon);
         lastHeartbeatNanos = connection.openedNanos - TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_GAP_MILLIS);
     }
 
     /** Returns true if the lane is paused, or the tenant is over a quota or has too many replies unread. */
-    boolean holds(ApiChannel lane) {
+    boolean holds(ApiChannel channel) {
         // Strangers have one share between them, and must not be able to stop each other's logins.
         boolean repliesPileUp =
                 allowance.isTenants() && connection.share().replies().isFull();
-        int pauseMillis = lane.pauseMillisLeft(connection.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
-        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, debtMillis(lane.route, null));
-        if (connection.isConnected() && (isLeaving || isTooLate(lane.route, waitMillis > 0))) {
+        int pauseMillis =
+                channel.pauseMillisLeft(connection.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
+        int waitMillis =
+                repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, debtMillis(channel.route, null));
+        if (connection.isConnected() && (isLeaving || isTooLate(channel.route, waitMillis > 0))) {
             isLeaving = true;
-            lane.wasLeftUnread = true;
+            channel.wasLeftUnread = true;
             // A batch that is stored must be answered, or it would be sent again.
             if (connection.hasAnsweredAll()) {
                 var _ = connection.dismiss();
@@ -77,9 +79,9 @@ final class Throttle {
             return true;
         }
         if (waitMillis > 0) {
-            connection.loop.alarms().set(alarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
-            lane.wasLeftUnread |= waitMillis >= NOTICEABLE_WAIT_MILLIS;
-        } else if (RequestReader.FROM_MEMBERS.contains(lane.route.key())) {
+            connection.loop.timers().set(alarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
+            channel.wasLeftUnread |= waitMillis >= NOTICEABLE_WAIT_MILLIS;
+        } else if (RequestReader.FROM_MEMBERS.contains(channel.route.key())) {
             lastHeartbeatNanos = System.nanoTime();
         }
         return waitMillis > 0;
@@ -113,7 +115,7 @@ final class Throttle {
                 || !age.hasQueue()
                 || !connection.hangUps.isBehindADoor()
                 || !(isLibrdkafka || (mustWait && isJava()))
-                || !(ProduceHead.of(inbox.frame()) instanceof ProduceHead write && write.mayBeRepeated())) {
+                || !(ProduceHead.of(buffer.frame()) instanceof ProduceHead write && write.mayBeRepeated())) {
             return false;
         }
         boolean hasDefaults = isLibrdkafka && write.timeoutMillis() == LIBRDKAFKA_REQUEST_MILLIS;
@@ -135,7 +137,7 @@ final class Throttle {
         // up.
         // Both keep to their throttle times. librdkafka doesn't, and would use up all advances at once.
         if (route.key() == ApiKeys.PRODUCE
-                && (started == null ? ProduceHead.of(inbox.frame()) : started) instanceof ProduceHead write
+                && (started == null ? ProduceHead.of(buffer.frame()) : started) instanceof ProduceHead write
                 && write.mayBeRepeated()
                 && write.version() >= FIRST_SELF_THROTTLING_VERSION
                 && (isJava() || (connection.software.isEmpty() && write.version() <= LAST_UNNAMED_VERSION))) {
@@ -149,7 +151,7 @@ final class Throttle {
         }
         // A heartbeat can also be waiting unseen: Sarama sends a request only once the last has been answered.
         boolean holdsUpHeartbeat =
-                millisSince(lastHeartbeatNanos) >= HEARTBEAT_GAP_MILLIS && inbox.hasAnyOf(RequestReader.FROM_MEMBERS);
+                millisSince(lastHeartbeatNanos) >= HEARTBEAT_GAP_MILLIS && buffer.hasAnyOf(RequestReader.FROM_MEMBERS);
         long patience = holdsUpHeartbeat ? 0 : MEMBERS_PAUSE_MILLIS - age.waitedMillis();
         return advanceAfter(patience, Advance.REQUESTS, millis, route);
     }

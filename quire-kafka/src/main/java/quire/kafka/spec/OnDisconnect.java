@@ -8,7 +8,7 @@ public enum OnDisconnect {
     SKIP,
     /**
      * A late copy would undo what its client has done since, so its handler calls {@code RequestContext.requireClient}.
-     * The handler starts only once any {@link quire.kafka.Doubt} is settled.
+     * The handler starts only once any {@link quire.kafka.LateRequestCheck} is settled.
      */
     CANCEL,
     /**

@@ -113,8 +113,8 @@ final class StandInBroker implements Broker {
 
     @Override
     public CompletableFuture<List<AdminResult>> deleteTopics(
-            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation presence) {
-        return administer(List.copyOf(commands), timeoutMillis, presence);
+            List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation) {
+        return administer(List.copyOf(commands), timeoutMillis, cancellation);
     }
 
     @Override
@@ -134,7 +134,7 @@ final class StandInBroker implements Broker {
 
     @Override
     public CompletableFuture<List<AdminResult>> administer(
-            List<AdminCommand> commands, long timeoutMillis, RequestCancellation presence) {
+            List<AdminCommand> commands, long timeoutMillis, RequestCancellation cancellation) {
         AdminResult refusal = AdminResult.refused(AdminResult.Code.INVALID, "this port is only for warming up");
         return WatchedFuture.completedFuture(commands.stream().map(_ -> refusal).toList());
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DisconnectThrottleTest {
-    private final DisconnectThrottle dismissals = new DisconnectThrottle(() -> true, 0);
+    private final DisconnectThrottle disconnects = new DisconnectThrottle(() -> true, 0);
 
     private record Life(long opened, long closed) {}
 
@@ -55,7 +55,7 @@ class DisconnectThrottleTest {
         long opened = start;
         for (long backOff = 100; opened < start + 120_000; backOff = Math.min(2 * backOff, 10_000)) {
             long now = opened;
-            while (!dismissals.mayDismiss(MILLISECONDS.toNanos(opened), isServed, MILLISECONDS.toNanos(now))) {
+            while (!disconnects.mayDismiss(MILLISECONDS.toNanos(opened), isServed, MILLISECONDS.toNanos(now))) {
                 now += 10;
             }
             lives.add(new Life(opened, now));

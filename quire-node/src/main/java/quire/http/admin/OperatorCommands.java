@@ -19,7 +19,7 @@ public record OperatorCommands(NodeView node) {
 
     CompletableFuture<List<AdminResult>> giveAll(Request request, List<AdminCommand> commands) {
         return node.broker()
-                .administer(commands, CONTROLLER_TIMEOUT_MILLIS, request.presence())
+                .administer(commands, CONTROLLER_TIMEOUT_MILLIS, request.cancellation())
                 .thenApply(results -> {
                     for (int i = 0; i < commands.size(); i++) {
                         AdminResult result = results.get(i);

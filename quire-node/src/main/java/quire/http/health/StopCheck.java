@@ -72,12 +72,14 @@ public record StopCheck(
 
     /** For a journal that the stop leaves enough copies in sync, or takes none from. An idle one keeps those that could commit nothing, too. */
     private static Optional<String> whyNoWrites(int node, JournalRow row, ClusterSurvey survey) {
-        NodeReachability links = NodeReachability.ofNodes(survey);
+        NodeReachability reachability = NodeReachability.ofNodes(survey);
         if (!row.replicas().contains(node)) {
             List<Integer> working = survey.inSync(row).stream()
                     .filter(id -> !survey.diskHangs(id))
                     .toList();
-            return links.join(JournalRow.MIN_COPIES, working) ? whyFenced(node, working, survey) : Optional.empty();
+            return reachability.join(JournalRow.MIN_COPIES, working)
+                    ? whyFenced(node, working, survey)
+                    : Optional.empty();
         }
         List<Integer> kept = without(node, copies(row, survey));
         List<Integer> left = kept.stream().filter(id -> !survey.diskHangs(id)).toList();
@@ -91,15 +93,15 @@ public record StopCheck(
         if (withRoomNow >= JournalRow.MIN_COPIES && left.size() - full.size() < JournalRow.MIN_COPIES) {
             return Optional.of("no disk space on " + Phrases.of("node", full));
         }
-        if (!links.join(JournalRow.MIN_COPIES, left)) {
-            return links.faultsAmong(left).stream().findFirst();
+        if (!reachability.join(JournalRow.MIN_COPIES, left)) {
+            return reachability.faultsAmong(left).stream().findFirst();
         }
         return whyFenced(node, left, survey);
     }
 
     /** Any of the voters may be the next controller, and it fences a node that it can't reach, whatever that holds. */
     private static Optional<String> whyFenced(int node, List<Integer> left, ClusterSurvey survey) {
-        NodeReachability links = NodeReachability.ofNodes(survey);
+        NodeReachability reachability = NodeReachability.ofNodes(survey);
         List<Integer> heirs = Objects.equals(survey.controller(), node)
                 ? without(node, survey.voters()).stream()
                         .filter(survey::isAtWork)
@@ -109,7 +111,7 @@ public record StopCheck(
             List<Integer> reached = left.stream()
                     .filter(id -> id == heir || survey.reachEachOther(heir, id))
                     .toList();
-            if (!links.join(JournalRow.MIN_COPIES, reached)) {
+            if (!reachability.join(JournalRow.MIN_COPIES, reached)) {
                 return Optional.of("controller " + heir + " may take over, and doesn't reach its copies");
             }
         }
@@ -135,8 +137,8 @@ public record StopCheck(
                 .filter(id -> id != node && !survey.diskHangs(id))
                 .filter(id -> leader == null || leader.equals(id) || survey.hearEachOther(leader, id))
                 .toList();
-        NodeReachability links = NodeReachability.ofVoters(survey);
-        if (!survey.controllers().contains(node) || links.join(survey.majority(), left)) {
+        NodeReachability reachability = NodeReachability.ofVoters(survey);
+        if (!survey.controllers().contains(node) || reachability.join(survey.majority(), left)) {
             return List.of();
         }
         return survey.controllers().stream()

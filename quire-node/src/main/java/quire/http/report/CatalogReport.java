@@ -71,7 +71,7 @@ public record CatalogReport(
 
     public static CatalogReport ofNode(NodeView node) {
         RecalledCatalog recalled = node.recalledCatalog();
-        return of(recalled.bookmark(), recalled.rows(), node.broker().cluster(), List.of());
+        return of(recalled.position(), recalled.rows(), node.broker().cluster(), List.of());
     }
 
     public static CatalogReport ofController(NodeView node) {
@@ -89,7 +89,7 @@ public record CatalogReport(
                 List.of());
         var future = new Lineage.Skip(state.catalog().nextTopicNumber(), Long.MAX_VALUE);
         return of(
-                        state.bookmark(),
+                        state.position(),
                         rows,
                         state,
                         Stream.concat(state.lineage().skipped().stream(), Stream.of(future))

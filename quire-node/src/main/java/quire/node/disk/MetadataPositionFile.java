@@ -40,16 +40,16 @@ public final class MetadataPositionFile {
     public MetadataPosition read(long clusterId) {
         try {
             byte[] bytes = Files.readAllBytes(file);
-            MetadataPosition bookmark = MetadataPosition.read(new ByteReader(bytes));
-            return Arrays.equals(bytes, encode(clusterId, bookmark)) ? bookmark : MetadataPosition.NONE;
+            MetadataPosition position = MetadataPosition.read(new ByteReader(bytes));
+            return Arrays.equals(bytes, encode(clusterId, position)) ? position : MetadataPosition.NONE;
         } catch (IOException | MalformedException _) {
             return MetadataPosition.NONE;
         }
     }
 
     /** Doesn't block. Of those that come while the disk is busy, only the last is written. */
-    public void write(long clusterId, MetadataPosition bookmark) {
-        if (unwritten.getAndSet(encode(clusterId, bookmark)) == null) {
+    public void write(long clusterId, MetadataPosition position) {
+        if (unwritten.getAndSet(encode(clusterId, position)) == null) {
             writer.execute(this::writeLatest);
         }
     }
@@ -68,8 +68,8 @@ public final class MetadataPositionFile {
         }
     }
 
-    private static byte[] encode(long clusterId, MetadataPosition bookmark) {
-        ByteWriter out = bookmark.write(new ByteWriter()).int64(clusterId);
+    private static byte[] encode(long clusterId, MetadataPosition position) {
+        ByteWriter out = position.write(new ByteWriter()).int64(clusterId);
         CRC32C checksum = new CRC32C();
         checksum.update(out.toArray());
         return out.int32((int) checksum.getValue()).toArray();

@@ -30,24 +30,24 @@ public final class UnadvertisedBrokerFiles {
     private static final long PATIENCE_SECONDS = 1;
 
     private final Path data;
-    private final UnadvertisedBrokers omissions;
+    private final UnadvertisedBrokers unadvertised;
     private final Set<Integer> kept = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("omissions").daemon().factory(), new DiscardPolicy());
 
-    private UnadvertisedBrokerFiles(Path data, UnadvertisedBrokers omissions) {
+    private UnadvertisedBrokerFiles(Path data, UnadvertisedBrokers unadvertised) {
         this.data = data;
-        this.omissions = omissions;
+        this.unadvertised = unadvertised;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    public static UnadvertisedBrokerFiles keep(Path data, UnadvertisedBrokers omissions) throws IOException {
-        var files = new UnadvertisedBrokerFiles(data, omissions);
-        omissions.listen(files::keepSoon);
+    public static UnadvertisedBrokerFiles keep(Path data, UnadvertisedBrokers unadvertised) throws IOException {
+        var files = new UnadvertisedBrokerFiles(data, unadvertised);
+        unadvertised.listen(files::keepSoon);
         try (Stream<Path> found = Files.list(data)) {
             found.map(file -> String.valueOf(file.getFileName()))
                     .filter(UnadvertisedBrokerFiles::isName)
-                    .forEach(name -> omissions.note(Integer.parseInt(name.substring(PREFIX.length()))));
+                    .forEach(name -> unadvertised.note(Integer.parseInt(name.substring(PREFIX.length()))));
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
@@ -106,6 +106,6 @@ public final class UnadvertisedBrokerFiles {
     }
 
     private boolean isRecent(int node) {
-        return omissions.wasOmittedWithin(node, ListingShares.CLIENT_TIMEOUT);
+        return unadvertised.wasOmittedWithin(node, ListingShares.CLIENT_TIMEOUT);
     }
 }

@@ -28,13 +28,13 @@ final class Founding {
     private Founding() {}
 
     /** As {@link #decide(Report, Survey)}, unless the callers show that founding would make a second cluster. */
-    static Verdict decide(VoterReport own, VoterSurvey survey, KnownClusterMembers callers) {
+    static Verdict decide(VoterReport own, VoterSurvey survey, KnownClusterMembers members) {
         Verdict verdict = decide(own, survey);
         if (own.clusterId() != VoterReport.NO_CLUSTER || verdict instanceof Join) {
             return verdict;
         }
-        if (callers.isEmpty()) {
-            return callers.hadTime() ? verdict : new Stay();
+        if (members.isEmpty()) {
+            return members.hadTime() ? verdict : new Stay();
         }
         // Two quorums with one id would take each other's nodes, so the callers' id is taken only if an operator gives
         // it.

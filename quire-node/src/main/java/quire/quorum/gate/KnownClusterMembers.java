@@ -46,17 +46,17 @@ public record KnownClusterMembers(
     /** As this voter or any other has found. */
     Map<Long, List<Seat>> controllersElsewhereWith(VoterSurvey survey) {
         Map<Long, List<Seat>> all = new TreeMap<>();
-        ofAll(survey).forEach(callers -> all.putAll(callers.controllersElsewhere));
+        ofAll(survey).forEach(members -> all.putAll(members.controllersElsewhere));
         return all;
     }
 
     /** Whether a cluster that may have a quorum calls every voter. They are then its nodes, and not a new cluster's. */
     boolean areAllMissed(VoterSurvey survey) {
-        return ofAll(survey).noneMatch(callers -> callers.controllersElsewhere.isEmpty());
+        return ofAll(survey).noneMatch(members -> members.controllersElsewhere.isEmpty());
     }
 
     private Stream<KnownClusterMembers> ofAll(VoterSurvey survey) {
-        return Stream.concat(survey.answers().values().stream().map(VoterReport::callers), Stream.of(this));
+        return Stream.concat(survey.answers().values().stream().map(VoterReport::members), Stream.of(this));
     }
 
     boolean isEmpty() {
@@ -66,7 +66,7 @@ public record KnownClusterMembers(
     /** The clusters that have called this voter or another, and have no controller elsewhere. */
     Set<Long> orphanedClusters(VoterSurvey survey) {
         Set<Long> clusters = new TreeSet<>();
-        ofAll(survey).forEach(callers -> clusters.addAll(callers.clusterByNode.values()));
+        ofAll(survey).forEach(members -> clusters.addAll(members.clusterByNode.values()));
         clusters.removeAll(controllersElsewhereWith(survey).keySet());
         return clusters;
     }

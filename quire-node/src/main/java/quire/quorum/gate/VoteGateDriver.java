@@ -32,7 +32,7 @@ public final class VoteGateDriver {
     private final TermMark termMark;
     private final Roster roster;
     private final QuorumConfig.Voter self;
-    private final Supplier<KnownClusterMembers> callers;
+    private final Supplier<KnownClusterMembers> members;
     private final long boot = RANDOM.nextLong();
     private final ReplyStamps stamps = new ReplyStamps(RANDOM::nextLong);
     private final HeldVouchers vouchers = new HeldVouchers(stamps);
@@ -50,8 +50,8 @@ public final class VoteGateDriver {
         this(config, identity, () -> KnownClusterMembers.NONE);
     }
 
-    public VoteGateDriver(QuorumConfig config, VoterIdentity identity, Supplier<KnownClusterMembers> callers) {
-        this.callers = callers;
+    public VoteGateDriver(QuorumConfig config, VoterIdentity identity, Supplier<KnownClusterMembers> members) {
+        this.members = members;
         this.directory = config.directory();
         this.termMark = new TermMark(directory);
         this.roster = identity.roster().isNone() ? Roster.founding(config.ids()) : identity.roster();
@@ -67,8 +67,8 @@ public final class VoteGateDriver {
         return gate;
     }
 
-    public KnownClusterMembers callers() {
-        return callers.get();
+    public KnownClusterMembers members() {
+        return members.get();
     }
 
     /** For a voter whose ticket is in its roster, before it runs. */
@@ -129,7 +129,7 @@ public final class VoteGateDriver {
         }
         long term = Math.max(ratisTerm, saved.termFloor());
         KnownClusterMembers called =
-                saved.clusterId() == VoterReport.NO_CLUSTER ? callers.get() : KnownClusterMembers.NONE;
+                saved.clusterId() == VoterReport.NO_CLUSTER ? members.get() : KnownClusterMembers.NONE;
         return new VoterReport(saved.clusterId(), boot, saved.disk(), stage, term, logEnd, leaderId, excused, called);
     }
 
@@ -167,7 +167,7 @@ public final class VoteGateDriver {
      *     cluster may have a quorum elsewhere
      */
     public synchronized boolean acceptLoss(long takeOver) {
-        if (clusterId() == VoterReport.NO_CLUSTER && callers.get().areAllMissed(survey)) {
+        if (clusterId() == VoterReport.NO_CLUSTER && members.get().areAllMissed(survey)) {
             return false;
         }
         if (takeOver != VoterReport.NO_CLUSTER) {
@@ -194,7 +194,7 @@ public final class VoteGateDriver {
         Set<Long> known = new HashSet<>(List.of(clusterId()));
         survey.answers().values().forEach(answer -> known.add(answer.clusterId()));
         known.remove(VoterReport.NO_CLUSTER);
-        return known.isEmpty() ? callers.get().orphanedClusters(survey).contains(id) : known.equals(Set.of(id));
+        return known.isEmpty() ? members.get().orphanedClusters(survey).contains(id) : known.equals(Set.of(id));
     }
 
     /** Returns whether anything changed, in which case another review may get further. */
@@ -202,7 +202,7 @@ public final class VoteGateDriver {
         VoterSurvey heard = survey;
         VoteGate nextGate = gate.review(own, flushed, heard, IdFloors.secondsSinceOrigin(System.currentTimeMillis()));
         Founding.Verdict verdict =
-                isAdopting(identity) ? new Founding.Join(adopted) : Founding.decide(own, heard, callers.get());
+                isAdopting(identity) ? new Founding.Join(adopted) : Founding.decide(own, heard, members.get());
         VoterIdentity next = switch (verdict) {
             case Founding.Stay _ -> identity;
             case Founding.Bereft _ -> identity.with(DiskState.LOST);

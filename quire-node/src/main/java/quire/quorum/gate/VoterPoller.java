@@ -36,17 +36,17 @@ public final class VoterPoller implements AutoCloseable {
 
     private final int voter;
     private final VoterLinks links;
-    private final VoteGateDriver keeper;
-    private final WakeUpSignal doorbell = new WakeUpSignal();
+    private final VoteGateDriver gateDriver;
+    private final WakeUpSignal wakeUp = new WakeUpSignal();
     private volatile @Nullable VoterReport latest;
     private volatile boolean gone;
     private volatile boolean closed;
     private volatile long hurriedAtNanos = System.nanoTime();
 
-    public VoterPoller(int voter, VoterLinks links, VoteGateDriver keeper) {
+    public VoterPoller(int voter, VoterLinks links, VoteGateDriver gateDriver) {
         this.voter = voter;
         this.links = links;
-        this.keeper = keeper;
+        this.gateDriver = gateDriver;
     }
 
     /** @param afterAnswer runs after each attempt, and returns whether this voter is open and has a leader */
@@ -55,14 +55,14 @@ public final class VoterPoller implements AutoCloseable {
             while (!closed) {
                 Answer answer = ask();
                 if (answer == null) {
-                    keeper.heard(voter, null);
+                    gateDriver.heard(voter, null);
                 } else {
-                    keeper.heard(voter, answer.report(), answer.isMutual());
+                    gateDriver.heard(voter, answer.report(), answer.isMutual());
                 }
                 boolean settled = afterAnswer.getAsBoolean();
                 long sinceHurried = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - hurriedAtNanos);
                 boolean urgent = sinceHurried < URGENT_FOR_MILLIS;
-                doorbell.await(urgent ? URGENT_MILLIS : settled ? SETTLED_MILLIS : PATIENT_MILLIS);
+                wakeUp.await(urgent ? URGENT_MILLIS : settled ? SETTLED_MILLIS : PATIENT_MILLIS);
             }
         });
     }
@@ -70,7 +70,7 @@ public final class VoterPoller implements AutoCloseable {
     /** A voter has just come or gone. */
     public void hurry() {
         hurriedAtNanos = System.nanoTime();
-        doorbell.ring();
+        wakeUp.ring();
     }
 
     /** Whether its host said that it isn't running, as opposed to saying nothing. */
@@ -85,12 +85,12 @@ public final class VoterPoller implements AutoCloseable {
 
     private @Nullable Answer ask() {
         try {
-            QuorumFrame reply = links.call(keeper.surveyOf(voter));
+            QuorumFrame reply = links.call(gateDriver.surveyOf(voter));
             gone = reply.kind() != QuorumFrame.Kind.ANSWER;
             if (gone) {
                 return null;
             }
-            keeper.stamps().saw(voter, reply.token());
+            gateDriver.stamps().saw(voter, reply.token());
             Answer answer = Answer.decode(reply.body());
             latest = answer.report();
             return answer;
@@ -103,6 +103,6 @@ public final class VoterPoller implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        doorbell.ring();
+        wakeUp.ring();
     }
 }

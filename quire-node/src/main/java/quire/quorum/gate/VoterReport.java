@@ -14,7 +14,7 @@ import quire.quorum.disk.LogEnd;
  * @param term the highest it may have acted in
  * @param leaderId -1 if it knows of no living leader
  * @param excusedBoots those for which the operator has accepted loss
- * @param callers none once it has a cluster
+ * @param members none once it has a cluster
  * @param voucher what the asker left with this voter when it last stopped
  */
 public record VoterReport(
@@ -26,7 +26,7 @@ public record VoterReport(
         LogEnd logEnd,
         int leaderId,
         Set<Long> excusedBoots,
-        KnownClusterMembers callers,
+        KnownClusterMembers members,
         Voucher voucher) {
     public static final long NO_CLUSTER = 0;
     public static final int NO_LEADER = -1;
@@ -40,12 +40,12 @@ public record VoterReport(
             LogEnd logEnd,
             int leaderId,
             Set<Long> excusedBoots,
-            KnownClusterMembers callers) {
-        this(clusterId, boot, disk, stage, term, logEnd, leaderId, excusedBoots, callers, Voucher.NONE);
+            KnownClusterMembers members) {
+        this(clusterId, boot, disk, stage, term, logEnd, leaderId, excusedBoots, members, Voucher.NONE);
     }
 
     public VoterReport with(Voucher held) {
-        return new VoterReport(clusterId, boot, disk, stage, term, logEnd, leaderId, excusedBoots, callers, held);
+        return new VoterReport(clusterId, boot, disk, stage, term, logEnd, leaderId, excusedBoots, members, held);
     }
 
     void write(ByteWriter out) {
@@ -58,7 +58,7 @@ public record VoterReport(
                 .int64(logEnd.index())
                 .int32(leaderId)
                 .list(excusedBoots, (excused, o) -> o.int64(excused))
-                .struct(callers, KnownClusterMembers::write)
+                .struct(members, KnownClusterMembers::write)
                 .struct(voucher, Voucher::write);
     }
 

@@ -19,22 +19,22 @@ public final class VoucherExchange {
     private VoucherExchange() {}
 
     /** Only ever with one, even if that doesn't answer: it may have kept the voucher, and two could let two starts in. */
-    public static void leave(Voucher voucher, VoteGateDriver keeper, VoterLinks links) {
-        VoterSurvey survey = keeper.survey().within(keeper.clusterId());
+    public static void leave(Voucher voucher, VoteGateDriver gateDriver, VoterLinks links) {
+        VoterSurvey survey = gateDriver.survey().within(gateDriver.clusterId());
         Optional<Integer> holder = survey.answers().entrySet().stream()
                 .max(Comparator.comparing(answer -> answer.getValue().stage()))
                 .map(Map.Entry::getKey);
-        if (holder.isEmpty() || survey.others().size() != 2 || keeper.gate().stage() != VoteGate.Stage.OPEN) {
+        if (holder.isEmpty() || survey.others().size() != 2 || gateDriver.gate().stage() != VoteGate.Stage.OPEN) {
             return;
         }
         try {
-            long stamp = keeper.stamps().beginRound().stamps().getOrDefault(holder.get(), 0L);
+            long stamp = gateDriver.stamps().beginRound().stamps().getOrDefault(holder.get(), 0L);
             for (int tried = 0; tried < TRIES; tried++) {
                 byte[] body = new ByteWriter()
                         .int64(stamp)
                         .struct(voucher, Voucher::write)
                         .toArray();
-                QuorumFrame reply = links.call(keeper.request(QuorumFrame.Kind.VOUCHER, holder.get(), body));
+                QuorumFrame reply = links.call(gateDriver.request(QuorumFrame.Kind.VOUCHER, holder.get(), body));
                 if (reply.kind() != QuorumFrame.Kind.BUSY) {
                     return;
                 }
@@ -45,13 +45,14 @@ public final class VoucherExchange {
         }
     }
 
-    public static QuorumFrame answer(QuorumFrame request, VoteGateDriver keeper) {
-        if (request.clusterId() != keeper.clusterId()) {
+    public static QuorumFrame answer(QuorumFrame request, VoteGateDriver gateDriver) {
+        if (request.clusterId() != gateDriver.clusterId()) {
             return request.refusal();
         }
         var in = new ByteReader(request.body());
-        boolean isKept = keeper.vouchers().keep(request.from(), request.token(), in.int64(), in.struct(Voucher::read));
-        return keeper.reply(
+        boolean isKept =
+                gateDriver.vouchers().keep(request.from(), request.token(), in.int64(), in.struct(Voucher::read));
+        return gateDriver.reply(
                 isKept ? QuorumFrame.Kind.ANSWER : QuorumFrame.Kind.BUSY, request.from(), QuorumFrame.EMPTY);
     }
 }

@@ -14,20 +14,20 @@ public final class WaitingReason {
         return of(own, everyone, KnownClusterMembers.NONE);
     }
 
-    public static String of(VoterReport own, VoterSurvey everyone, KnownClusterMembers callers) {
+    public static String of(VoterReport own, VoterSurvey everyone, KnownClusterMembers members) {
         return switch (own.stage()) {
             case OPEN -> "";
             case CATCHING_UP -> "catching up with the other controllers' log";
             case WAITING ->
                 own.clusterId() == VoterReport.NO_CLUSTER
-                        ? forCluster(own, everyone, callers)
+                        ? forCluster(own, everyone, members)
                         : forWitnesses(own, everyone);
         };
     }
 
-    private static String forCluster(VoterReport own, VoterSurvey survey, KnownClusterMembers callers) {
-        if (callers.areAllMissed(survey)) {
-            return "this disk is empty, and " + elsewhere(callers, survey)
+    private static String forCluster(VoterReport own, VoterSurvey survey, KnownClusterMembers members) {
+        if (members.areAllMissed(survey)) {
+            return "this disk is empty, and " + elsewhere(members, survey)
                     + ". This node joins that cluster once it reaches one of them, and most of the nodes in its --controllers."
                     + " Start those that are down, or list running nodes of that cluster there";
         }
@@ -42,7 +42,7 @@ public final class WaitingReason {
                 .distinct()
                 .count();
         if (clusters == 0 && (own.disk() == DiskState.LOST || survey.isUnderWay())) {
-            return forOperator("every controller's disk is empty or damaged" + aboutCallers(callers, survey));
+            return forOperator("every controller's disk is empty or damaged" + aboutCallers(members, survey));
         }
         return clusters > 1
                 ? "this disk is empty, and " + controllers(survey.others())
@@ -50,30 +50,30 @@ public final class WaitingReason {
                 : "waiting for " + controllers(survey.others()) + " to agree that the cluster is new";
     }
 
-    private static String aboutCallers(KnownClusterMembers callers, VoterSurvey survey) {
-        String others = elsewhere(callers, survey);
+    private static String aboutCallers(KnownClusterMembers members, VoterSurvey survey) {
+        String others = elsewhere(members, survey);
         String warning =
                 others.isEmpty() ? "" : ". Note that " + others + ". To join it, list its nodes in --controllers";
-        if (callers.isEmpty()) {
+        if (members.isEmpty()) {
             return warning;
         }
-        String choices = callers.orphanedClusters(survey).stream()
-                .filter(id -> !callers.hearsay().contains(id))
+        String choices = members.orphanedClusters(survey).stream()
+                .filter(id -> !members.hearsay().contains(id))
                 .map(id -> "--cluster-id " + id)
                 .collect(Collectors.joining(" or "));
-        return ", though nodes " + callers.clusterByNode().keySet()
+        return ", though nodes " + members.clusterByNode().keySet()
                 + " belong to a cluster already. Accepting the loss founds a new cluster without those nodes"
                 + (choices.isEmpty()
                         ? ""
                         : ". With " + choices + " it takes over theirs instead, and they set all their messages aside")
-                + (callers.hearsay().isEmpty()
+                + (members.hearsay().isEmpty()
                         ? ""
                         : ". They have heard no controller since they started, so their cluster may have others by now: start all its nodes")
                 + warning;
     }
 
-    private static String elsewhere(KnownClusterMembers callers, VoterSurvey survey) {
-        return callers.controllersElsewhereWith(survey).values().stream()
+    private static String elsewhere(KnownClusterMembers members, VoterSurvey survey) {
+        return members.controllersElsewhereWith(survey).values().stream()
                 .map(seats -> seats.isEmpty()
                         ? "a cluster that calls here may have controllers among its nodes that haven't called"
                         : seats.stream()

@@ -47,8 +47,8 @@ final class ListenerMachine extends BaseStateMachine {
     private final SerialListener listener;
     private final Snapshots snapshots;
     private final LogFolder logFolder;
-    private final VoteGateDriver keeper;
-    private final FailureListener trouble;
+    private final VoteGateDriver gateDriver;
+    private final FailureListener failures;
     private volatile LogEnd latestSnapshot = LogEnd.NONE;
     private volatile @Nullable QuorumLeadership leadership;
     private volatile boolean installing;
@@ -58,12 +58,12 @@ final class ListenerMachine extends BaseStateMachine {
     private volatile boolean hasStopped;
     private long bytesUntilSnapshot = MIN_BYTES_BETWEEN_SNAPSHOTS;
 
-    ListenerMachine(SerialListener listener, Path directory, VoteGateDriver keeper, FailureListener trouble) {
+    ListenerMachine(SerialListener listener, Path directory, VoteGateDriver gateDriver, FailureListener failures) {
         this.listener = listener;
         this.snapshots = VoterDisk.snapshots(directory);
         this.logFolder = new LogFolder(VoterDisk.logDirectory(directory));
-        this.keeper = keeper;
-        this.trouble = trouble;
+        this.gateDriver = gateDriver;
+        this.failures = failures;
     }
 
     @Nullable
@@ -172,7 +172,7 @@ final class ListenerMachine extends BaseStateMachine {
         Provenance origin = Provenance.of(command);
         if (diverged || !provenance.leadsTo(origin)) {
             diverged = true;
-            trouble.diverged();
+            failures.diverged();
         } else if (CommandHeader.of(stored).endsRoster()) {
             provenance = origin.appliedAt(entry.getIndex());
             endRoster(
@@ -194,8 +194,8 @@ final class ListenerMachine extends BaseStateMachine {
         if (leadership instanceof QuorumLeadership current) {
             current.confirm(); // The followers then hear of the commit at once, and needn't copy the snapshot.
         }
-        trouble.succeeded(
-                new Succession(keeper.clusterId(), next, last.term(), last, provenance.before(listener.snapshot())));
+        failures.succeeded(new Succession(
+                gateDriver.clusterId(), next, last.term(), last, provenance.before(listener.snapshot())));
     }
 
     @Override
@@ -231,7 +231,7 @@ final class ListenerMachine extends BaseStateMachine {
     public void notifyLeaderReady() {
         QuorumLeadership current = leadership;
         if (current != null && !current.hasEnded() && !diverged && !hasRosterEnded) {
-            listener.leading(new Proposer(current, provenance.ofNewLeader()), keeper.clusterId());
+            listener.leading(new Proposer(current, provenance.ofNewLeader()), gateDriver.clusterId());
         }
     }
 
@@ -264,6 +264,6 @@ final class ListenerMachine extends BaseStateMachine {
 
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
-        trouble.restart("writing its log failed: " + cause);
+        failures.restart("writing its log failed: " + cause);
     }
 }

@@ -42,17 +42,17 @@ final class VoterFeed extends LogAppenderBase {
 
     private final QuorumLeadership leadership;
     private final OutboundRpc outbound;
-    private final FailureListener trouble;
+    private final FailureListener failures;
     private final int voter;
-    private final WakeUpSignal doorbell = new WakeUpSignal();
+    private final WakeUpSignal wakeUp = new WakeUpSignal();
     private long nextIndex;
     private boolean answering = true;
 
-    VoterFeed(QuorumLeadership leadership, FollowerInfo follower, OutboundRpc outbound, FailureListener trouble) {
+    VoterFeed(QuorumLeadership leadership, FollowerInfo follower, OutboundRpc outbound, FailureListener failures) {
         super(leadership.division(), leadership.state(), follower);
         this.leadership = leadership;
         this.outbound = outbound;
-        this.trouble = trouble;
+        this.failures = failures;
         voter = RatisSettings.voterId(follower.getId());
         nextIndex = follower.getNextIndex();
     }
@@ -69,11 +69,11 @@ final class VoterFeed extends LogAppenderBase {
                 answering = true;
                 getFollower().setNextIndex(nextIndex);
                 if (!again && nextIndex >= getRaftLog().getNextIndex()) {
-                    doorbell.await(HEARTBEAT_MILLIS);
+                    wakeUp.await(HEARTBEAT_MILLIS);
                 }
             } catch (RaftLogIOException e) {
                 if (isRunning()) {
-                    trouble.restart(e.toString());
+                    failures.restart(e.toString());
                 }
                 Thread.sleep(RETRY_MILLIS);
             } catch (IOException | RuntimeException e) {
@@ -169,7 +169,7 @@ final class VoterFeed extends LogAppenderBase {
 
     @Override
     public void notifyLogAppender() {
-        doorbell.ring();
+        wakeUp.ring();
     }
 
     /** Doesn't wait for the thread: Ratis would do so holding a lock that the thread may need in order to finish. */

@@ -49,8 +49,8 @@ public final class VoterRun implements AutoCloseable {
     private static final long CLOSE_POLL_NANOS = 1_000_000;
 
     private final int nodeId;
-    private final FailureListener trouble;
-    private final VoteGateDriver keeper;
+    private final FailureListener failures;
+    private final VoteGateDriver gateDriver;
     private final OutboundRpc outbound;
     private final ListenerMachine machine;
     private final RaftServer server;
@@ -66,20 +66,21 @@ public final class VoterRun implements AutoCloseable {
     /** @param onNews runs when {@link #tend} may have something to do */
     public VoterRun(
             QuorumConfig config,
-            VoteGateDriver keeper,
+            VoteGateDriver gateDriver,
             VoterLinks links,
             SerialListener listener,
-            FailureListener trouble,
+            FailureListener failures,
             Runnable onNews)
             throws IOException {
-        this.trouble = trouble;
+        this.failures = failures;
         nodeId = config.nodeId();
         scrub = new VoterScrub(config.directory(), config.scrubInterval());
-        this.keeper = keeper;
-        outbound = new OutboundRpc(config, links, keeper, timeout);
-        machine = new ListenerMachine(listener, config.directory(), keeper, trouble);
+        this.gateDriver = gateDriver;
+        outbound = new OutboundRpc(config, links, gateDriver, timeout);
+        machine = new ListenerMachine(listener, config.directory(), gateDriver, failures);
         surveyors = config.others().stream()
-                .collect(Collectors.toMap(QuorumConfig.Voter::id, voter -> new VoterPoller(voter.id(), links, keeper)));
+                .collect(Collectors.toMap(
+                        QuorumConfig.Voter::id, voter -> new VoterPoller(voter.id(), links, gateDriver)));
         server = RatisSettings.build(config, machine, new Transport());
         try {
             server.start();
@@ -89,25 +90,25 @@ public final class VoterRun implements AutoCloseable {
             throw e;
         }
         log = new LocalLog(division);
-        inbound = new InboundRpc(division, keeper, trouble, timeout);
+        inbound = new InboundRpc(division, gateDriver, failures, timeout);
         timeout.govern(division);
         lastReport = report();
-        for (VoterPoller surveyor : surveyors.values()) {
-            surveyor.start(() -> {
+        for (VoterPoller poller : surveyors.values()) {
+            poller.start(() -> {
                 onNews.run();
-                return keeper.gate().stage() == VoteGate.Stage.OPEN && livingLeader() != VoterReport.NO_LEADER;
+                return gateDriver.gate().stage() == VoteGate.Stage.OPEN && livingLeader() != VoterReport.NO_LEADER;
             });
         }
     }
 
     public QuorumFrame answer(QuorumFrame request) {
-        VoterPoller surveyor = surveyors.get(request.from());
+        VoterPoller poller = surveyors.get(request.from());
         // Without answers it passes no gate, so voters with different rosters never found a cluster or vote together.
-        if (request.to() != nodeId || surveyor == null || request.rosterId() != keeper.rosterId()) {
+        if (request.to() != nodeId || poller == null || request.rosterId() != gateDriver.rosterId()) {
             return request.refusal();
         }
         if (request.kind() == QuorumFrame.Kind.VOUCHER) {
-            return VoucherExchange.answer(request, keeper);
+            return VoucherExchange.answer(request, gateDriver);
         }
         if (request.kind() != QuorumFrame.Kind.SURVEY) {
             return inbound.answer(request);
@@ -117,16 +118,16 @@ public final class VoterRun implements AutoCloseable {
         boolean isForeign = request.clusterId() != VoterReport.NO_CLUSTER
                 && clusterId() != VoterReport.NO_CLUSTER
                 && request.clusterId() != clusterId();
-        if (!isForeign && keeper.stamps().surveyedBy(request.from(), request.token())) {
+        if (!isForeign && gateDriver.stamps().surveyedBy(request.from(), request.token())) {
             hurry();
         }
-        Voucher held = isForeign ? Voucher.NONE : keeper.vouchers().showTo(request.from(), request.token());
-        var answer = new VoterPoller.Answer(report().with(held), surveyor.hasFound(request.token()));
-        return keeper.reply(QuorumFrame.Kind.ANSWER, request.from(), answer.encode());
+        Voucher held = isForeign ? Voucher.NONE : gateDriver.vouchers().showTo(request.from(), request.token());
+        var answer = new VoterPoller.Answer(report().with(held), poller.hasFound(request.token()));
+        return gateDriver.reply(QuorumFrame.Kind.ANSWER, request.from(), answer.encode());
     }
 
-    public VoteGateDriver keeper() {
-        return keeper;
+    public VoteGateDriver gateDriver() {
+        return gateDriver;
     }
 
     public VoterReport lastReport() {
@@ -138,7 +139,7 @@ public final class VoterRun implements AutoCloseable {
     }
 
     public long clusterId() {
-        return keeper.clusterId();
+        return gateDriver.clusterId();
     }
 
     /** Another voter has come or gone. */
@@ -147,13 +148,13 @@ public final class VoterRun implements AutoCloseable {
     }
 
     public boolean acceptLoss(long takeOver) {
-        boolean isAccepted = keeper.acceptLoss(takeOver);
+        boolean isAccepted = gateDriver.acceptLoss(takeOver);
         hurry();
         return isAccepted;
     }
 
     public boolean mayVote(int other) {
-        VoterReport answer = keeper.survey().answers().get(other);
+        VoterReport answer = gateDriver.survey().answers().get(other);
         return answer != null && answer.stage() == VoteGate.Stage.OPEN;
     }
 
@@ -163,7 +164,7 @@ public final class VoterRun implements AutoCloseable {
             throw new IOException("Ratis has stopped");
         }
         VoterReport own = report();
-        while (keeper.review(own, log.flushed())) {
+        while (gateDriver.review(own, log.flushed())) {
             own = report();
         }
         lastReport = own;
@@ -171,7 +172,7 @@ public final class VoterRun implements AutoCloseable {
                 && own.logEnd().term() == division.getInfo().getCurrentTerm()) {
             timeout.onLeaderKnown();
         }
-        if (CandidateChooser.shouldStand(own, keeper.survey())) {
+        if (CandidateChooser.shouldStand(own, gateDriver.survey())) {
             stand(own);
         }
         if (watchdog.isStuck(division.getInfo().isCandidate(), outbound.votesSought(), System.nanoTime())) {
@@ -212,7 +213,7 @@ public final class VoterRun implements AutoCloseable {
 
     public QuorumStatus status() {
         VoterReport own = lastReport;
-        VoterSurvey survey = keeper.survey();
+        VoterSurvey survey = gateDriver.survey();
         Map<Integer, Long> logEnds = new HashMap<>();
         survey.within(own.clusterId())
                 .answers()
@@ -224,7 +225,7 @@ public final class VoterRun implements AutoCloseable {
         logEnds.put(nodeId, own.logEnd().index() + 1);
         return new QuorumStatus(
                 own.stage() == VoteGate.Stage.OPEN,
-                WaitingReason.of(own, survey, keeper.callers()),
+                WaitingReason.of(own, survey, gateDriver.members()),
                 livingLeader(),
                 division.getInfo().getCurrentTerm(),
                 division.getRaftLog().getLastCommittedIndex(),
@@ -233,7 +234,7 @@ public final class VoterRun implements AutoCloseable {
     }
 
     private VoterReport report() {
-        return keeper.report(division.getInfo().getCurrentTerm(), log.end(), livingLeader());
+        return gateDriver.report(division.getInfo().getCurrentTerm(), log.end(), livingLeader());
     }
 
     private int livingLeader() {
@@ -242,8 +243,8 @@ public final class VoterRun implements AutoCloseable {
             return VoterReport.NO_LEADER;
         }
         int id = RatisSettings.voterId(leader);
-        VoterPoller surveyor = surveyors.get(id);
-        return surveyor != null && surveyor.isGone() ? VoterReport.NO_LEADER : id;
+        VoterPoller poller = surveyors.get(id);
+        return poller != null && poller.isGone() ? VoterReport.NO_LEADER : id;
     }
 
     /** Returns once nothing touches the files any more. */
@@ -282,10 +283,10 @@ public final class VoterRun implements AutoCloseable {
         public LogAppender newLogAppender(RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
             QuorumLeadership leadership = machine.leadership();
             if (leadership == null || leadership.state() != state) {
-                leadership = new QuorumLeadership(leader, state, keeper.stamps());
+                leadership = new QuorumLeadership(leader, state, gateDriver.stamps());
                 machine.elected(leadership);
             }
-            VoterFeed feed = new VoterFeed(leadership, follower, outbound, trouble);
+            VoterFeed feed = new VoterFeed(leadership, follower, outbound, failures);
             leadership.add(feed);
             return feed;
         }

@@ -154,9 +154,9 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
         silent.removeAll(status.logEndByVoter().keySet());
         book.moved().review(silent, hasLeader);
         links.reseat(voters());
-        Optional<VoteGateDriver> asker = run.get().map(VoterRun::keeper);
+        Optional<VoteGateDriver> asker = run.get().map(VoterRun::gateDriver);
         for (int voter : silent) {
-            Runnable onDisplaced = () -> asker.ifPresent(keeper -> keeper.heardOfDisplaced(voter));
+            Runnable onDisplaced = () -> asker.ifPresent(gateDriver -> gateDriver.heardOfDisplaced(voter));
             roster.seat(voter).ifPresent(seat -> follower.lookFor(seat, hasLeader, onDisplaced));
         }
         // The founders have their addresses in the settings.
@@ -193,7 +193,7 @@ public final class Seating implements RosterFollower.Owner, AutoCloseable {
     }
 
     private @Nullable VoterIdentity identity() {
-        return run.get().map(running -> running.keeper().identity()).orElse(prepared);
+        return run.get().map(running -> running.gateDriver().identity()).orElse(prepared);
     }
 
     @Override

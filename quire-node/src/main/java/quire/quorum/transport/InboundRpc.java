@@ -38,23 +38,26 @@ public final class InboundRpc {
 
     private final RaftServer server;
     private final LocalLog log;
-    private final VoteGateDriver keeper;
-    private final FailureListener trouble;
+    private final VoteGateDriver gateDriver;
+    private final FailureListener failures;
     private final ElectionTimeout timeout;
     private CompletableFuture<?> lastAppend = WatchedFuture.completedFuture(null);
     private boolean closed;
 
     public InboundRpc(
-            RaftServer.Division division, VoteGateDriver keeper, FailureListener trouble, ElectionTimeout timeout) {
+            RaftServer.Division division,
+            VoteGateDriver gateDriver,
+            FailureListener failures,
+            ElectionTimeout timeout) {
         this.timeout = timeout;
         this.server = division.getRaftServer();
         this.log = new LocalLog(division);
-        this.keeper = keeper;
-        this.trouble = trouble;
+        this.gateDriver = gateDriver;
+        this.failures = failures;
     }
 
     public QuorumFrame answer(QuorumFrame request) {
-        if (request.clusterId() != keeper.clusterId() || keeper.gate().stage() == VoteGate.Stage.WAITING) {
+        if (request.clusterId() != gateDriver.clusterId() || gateDriver.gate().stage() == VoteGate.Stage.WAITING) {
             return request.refusal();
         }
         try {
@@ -63,7 +66,7 @@ public final class InboundRpc {
                 case APPEND -> reply(request, append(AppendEntriesRequestProto.parseFrom(request.body())));
                 case SNAPSHOT -> install(request);
                 case STAND ->
-                    keeper.gate().stage() == VoteGate.Stage.OPEN
+                    gateDriver.gate().stage() == VoteGate.Stage.OPEN
                             ? reply(
                                     request,
                                     server.startLeaderElection(
@@ -72,11 +75,11 @@ public final class InboundRpc {
                 default -> request.refusal();
             };
         } catch (TimeoutException _) {
-            return keeper.reply(QuorumFrame.Kind.BUSY, request.from(), QuorumFrame.EMPTY);
+            return gateDriver.reply(QuorumFrame.Kind.BUSY, request.from(), QuorumFrame.EMPTY);
         } catch (InvalidProtocolBufferException | InterruptedException _) {
             return request.refusal();
         } catch (IOException | ExecutionException | RuntimeException e) {
-            trouble.restart(e.toString());
+            failures.restart(e.toString());
             return request.refusal();
         }
     }
@@ -87,7 +90,7 @@ public final class InboundRpc {
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        VoteGate gate = keeper.gate();
+        VoteGate gate = gateDriver.gate();
         LogEnd candidate = LocalLog.of(request.getCandidateLastEntry());
         if (!gate.mayVoteFor(OutboundRpc.termSought(request), candidate)) {
             return OutboundRpc.denial(request, gate.termFloor());
@@ -108,7 +111,7 @@ public final class InboundRpc {
         // the term from whoever holds an entry of it. Of more, that one may be away.
         if (reply.getServerReply().getSuccess()
                 && !request.getPreVote()
-                && keeper.survey().majority() > 2) {
+                && gateDriver.survey().majority() > 2) {
             ChecksummedFile.flush(log.division()
                     .getRaftStorage()
                     .getStorageDir()
@@ -121,7 +124,7 @@ public final class InboundRpc {
     /** One at a time: Ratis acknowledges an entry that it already holds without waiting for its flush. */
     private synchronized AppendEntriesReplyProto append(AppendEntriesRequestProto request)
             throws IOException, ExecutionException, InterruptedException, TimeoutException {
-        VoteGate gate = keeper.gate();
+        VoteGate gate = gateDriver.gate();
         if (closed || !gate.mayFollow(request.getLeaderTerm())) {
             return AppendEntriesReplyProto.newBuilder()
                     .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
@@ -130,7 +133,7 @@ public final class InboundRpc {
         }
         lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
         if (contradictsCommitted(request) || contradictsHeld(request)) {
-            trouble.diverged();
+            failures.diverged();
             throw new IOException("The leader's log contradicts entries committed here");
         }
         boolean hasNewEntries = request.getEntriesCount() > 0
@@ -169,7 +172,7 @@ public final class InboundRpc {
     private synchronized QuorumFrame install(QuorumFrame frame)
             throws IOException, ExecutionException, InterruptedException, TimeoutException {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
-        if (closed || !keeper.gate().mayFollow(request.getLeaderTerm())) {
+        if (closed || !gateDriver.gate().mayFollow(request.getLeaderTerm())) {
             return frame.refusal();
         }
         lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
@@ -194,7 +197,7 @@ public final class InboundRpc {
     }
 
     private QuorumFrame reply(QuorumFrame request, MessageLite body) throws IOException {
-        keeper.termMark().cover(log.division().getInfo().getCurrentTerm());
-        return keeper.reply(QuorumFrame.Kind.ANSWER, request.from(), body.toByteArray());
+        gateDriver.termMark().cover(log.division().getInfo().getCurrentTerm());
+        return gateDriver.reply(QuorumFrame.Kind.ANSWER, request.from(), body.toByteArray());
     }
 }

@@ -31,18 +31,18 @@ import quire.quorum.ratis.RatisSettings;
 public final class OutboundRpc implements RaftServerRpc {
     private final QuorumConfig config;
     private final VoterLinks links;
-    private final VoteGateDriver keeper;
+    private final VoteGateDriver gateDriver;
     private final ElectionTimeout timeout;
     private final AtomicLong votesSought = new AtomicLong();
     private long electionTerm;
     private ReplyStamps.Round election;
 
-    public OutboundRpc(QuorumConfig config, VoterLinks links, VoteGateDriver keeper, ElectionTimeout timeout) {
+    public OutboundRpc(QuorumConfig config, VoterLinks links, VoteGateDriver gateDriver, ElectionTimeout timeout) {
         this.timeout = timeout;
         this.config = config;
         this.links = links;
-        this.keeper = keeper;
-        election = keeper.stamps().beginRound();
+        this.gateDriver = gateDriver;
+        election = gateDriver.stamps().beginRound();
     }
 
     static long termSought(RequestVoteRequestProto request) {
@@ -70,22 +70,22 @@ public final class OutboundRpc implements RaftServerRpc {
     private QuorumFrame call(QuorumFrame.Kind kind, RaftRpcRequestProto header, MessageLite request, int diskMillis)
             throws IOException {
         int voter = RatisSettings.voterId(RaftPeerId.valueOf(header.getReplyId()));
-        QuorumFrame reply = links.call(keeper.request(kind, voter, request.toByteArray()), diskMillis);
+        QuorumFrame reply = links.call(gateDriver.request(kind, voter, request.toByteArray()), diskMillis);
         if (reply.kind() == QuorumFrame.Kind.REFUSED) {
             throw new IOException("Controller " + voter + " is not ready");
         }
-        keeper.stamps().saw(voter, reply.token());
+        gateDriver.stamps().saw(voter, reply.token());
         return reply;
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         votesSought.incrementAndGet();
-        VoteGate gate = keeper.gate();
+        VoteGate gate = gateDriver.gate();
         if (!gate.mayVoteFor(termSought(request), LocalLog.of(request.getCandidateLastEntry()))) {
             return denial(request, gate.termFloor());
         }
-        keeper.termMark().cover(request.getCandidateTerm());
+        gateDriver.termMark().cover(request.getCandidateTerm());
         ReplyStamps.Round round = request.getPreVote() ? null : roundFor(request.getCandidateTerm());
         Timestamp asked = Timestamp.currentTime();
         QuorumFrame reply = call(
@@ -108,7 +108,7 @@ public final class OutboundRpc implements RaftServerRpc {
         }
         if (term > electionTerm) {
             electionTerm = term;
-            election = keeper.stamps().beginRound();
+            election = gateDriver.stamps().beginRound();
         }
         return election;
     }

@@ -17,15 +17,15 @@ import quire.kafka.cluster.UnadvertisedBrokers;
 @Timeout(60)
 class UnadvertisedBrokerFilesTest {
     private final AtomicLong nanos = new AtomicLong();
-    private final UnadvertisedBrokers omissions = new UnadvertisedBrokers(nanos::get);
+    private final UnadvertisedBrokers unadvertised = new UnadvertisedBrokers(nanos::get);
 
     @TempDir
     Path data;
 
     @Test
     void aNodeThatIsKilledStillKnowsWhomItLeftOut() throws Exception {
-        var files = UnadvertisedBrokerFiles.keep(data, omissions);
-        omissions.note(4);
+        var files = UnadvertisedBrokerFiles.keep(data, unadvertised);
+        unadvertised.note(4);
         awaitFile(true);
 
         assertThat(omittedAfterARestart()).containsExactly(4);
@@ -35,8 +35,8 @@ class UnadvertisedBrokerFilesTest {
 
     @Test
     void aNodeForgetsWhomItLeftOutOverAMinuteAgo() throws Exception {
-        var files = UnadvertisedBrokerFiles.keep(data, omissions);
-        omissions.note(4);
+        var files = UnadvertisedBrokerFiles.keep(data, unadvertised);
+        unadvertised.note(4);
         awaitFile(true);
         nanos.addAndGet(CLIENT_TIMEOUT.toNanos());
         files.close();

@@ -77,7 +77,7 @@ class FoundingTest {
         assertThat(Founding.decide(EMPTY, twoCalled.with(3, null), called)).isEqualTo(new Founding.Bereft());
     }
 
-    private static VoterReport excusing(KnownClusterMembers callers) {
+    private static VoterReport excusing(KnownClusterMembers members) {
         return new VoterReport(
                 VoterReport.NO_CLUSTER,
                 43,
@@ -87,7 +87,7 @@ class FoundingTest {
                 LogEnd.NONE,
                 VoterReport.NO_LEADER,
                 Set.of(EMPTY.boot()),
-                callers);
+                members);
     }
 
     private static VoterReport in(long clusterId) {

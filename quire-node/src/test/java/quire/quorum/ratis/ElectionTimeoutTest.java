@@ -54,8 +54,8 @@ class ElectionTimeoutTest {
     }
 
     private ServerFactory transport(QuorumConfig config, VoterLinks links) throws IOException {
-        var keeper = new VoteGateDriver(config, VoterDisk.prepare(config, false));
-        var outbound = new OutboundRpc(config, links, keeper, timeout);
+        var gateDriver = new VoteGateDriver(config, VoterDisk.prepare(config, false));
+        var outbound = new OutboundRpc(config, links, gateDriver, timeout);
         return new ServerFactory() {
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer unused) {

@@ -52,7 +52,7 @@ class OutboundRpcTest {
     }
 
     private static VoteGateDriver openGate(QuorumConfig config) throws IOException {
-        VoteGateDriver keeper =
+        VoteGateDriver gateDriver =
                 new VoteGateDriver(config, VoterDisk.prepare(config, false).inCluster(7));
         VoterReport open = new VoterReport(
                 7,
@@ -64,10 +64,10 @@ class OutboundRpcTest {
                 VoterReport.NO_LEADER,
                 Set.of(),
                 KnownClusterMembers.NONE);
-        keeper.heard(2, open);
-        keeper.heard(3, open);
-        keeper.review(keeper.report(0, LogEnd.NONE, VoterReport.NO_LEADER), LogEnd.NONE);
-        return keeper;
+        gateDriver.heard(2, open);
+        gateDriver.heard(3, open);
+        gateDriver.review(gateDriver.report(0, LogEnd.NONE, VoterReport.NO_LEADER), LogEnd.NONE);
+        return gateDriver;
     }
 
     private static boolean winsSecondsVote(OutboundRpc outbound, long term) throws IOException {

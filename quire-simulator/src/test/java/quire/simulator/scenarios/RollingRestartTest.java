@@ -58,6 +58,6 @@ class RollingRestartTest extends OneJournalStory {
 
     private ControlMessage.Ping newControllersPing() {
         var known = a.broker().cluster();
-        return new ControlMessage.Ping(known.clusterId(), Integer.MAX_VALUE, known.bookmark(), 0);
+        return new ControlMessage.Ping(known.clusterId(), Integer.MAX_VALUE, known.position(), 0);
     }
 }

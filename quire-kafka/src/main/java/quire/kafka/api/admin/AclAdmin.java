@@ -47,7 +47,7 @@ import quire.model.metadata.TenantAcls;
 import quire.model.metadata.TenantCommand;
 
 /** CreateAcls, DescribeAcls and DeleteAcls, for the caller's own tenant. {@link AclBindings} translates their names. */
-public record AclAdmin(PartitionLocator directory) {
+public record AclAdmin(PartitionLocator locator) {
     /** Each filter lists all that it matches, even if another does too. */
     private static final int MAX_MATCHES = 4 * TenantAcls.MAX_ACLS;
 
@@ -88,7 +88,7 @@ public record AclAdmin(PartitionLocator directory) {
                         Audited.IF_REFUSED,
                         OnDisconnect.SKIP,
                         (context, request) ->
-                                directory.whenCurrent(() -> describe(context.caller(), request), context.executor())),
+                                locator.whenCurrent(() -> describe(context.caller(), request), context.executor())),
                 ApiSpec.of(
                         ApiKeys.DELETE_ACLS,
                         DeleteAclsRequestData.class,
@@ -161,7 +161,7 @@ public record AclAdmin(PartitionLocator directory) {
                                 result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
             }
         };
-        return ControllerCommands.afterSync(directory, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
+        return ControllerCommands.afterSync(locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
                 .thenApply(_ -> response);
     }
 
@@ -238,15 +238,14 @@ public record AclAdmin(PartitionLocator directory) {
                         });
             }
         };
-        return ControllerCommands.afterSync(directory, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
+        return ControllerCommands.afterSync(locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
                 .thenApply(_ -> response);
     }
 
     private Map<Acl, AclBinding> aclsOf(Login asker, Caller caller) {
         AclBindings bindings = AclBindings.of(asker);
         Map<Acl, AclBinding> acls = new LinkedHashMap<>();
-        directory
-                .catalog()
+        locator.catalog()
                 .tenants()
                 .acls(asker.tenant(), caller.tenantId())
                 .acls()

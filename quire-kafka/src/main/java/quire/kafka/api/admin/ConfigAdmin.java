@@ -40,7 +40,7 @@ import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.Topic;
 
 /** DescribeConfigs, IncrementalAlterConfigs, and the older AlterConfigs, which is all that some clients have. */
-public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
+public record ConfigAdmin(PartitionLocator locator, KafkaConfig config) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final NameFields NAMES_IN_CHANGES = NameFields.NONE
             .and(NameFields.Kind.CONFIG_RESOURCE, "resources.resourceName", "responses.resourceName")
@@ -118,11 +118,11 @@ public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
             context.requireIntendedNode();
         }
         return (names(request, ConfigResource.Type.TOPIC) || names(request, ConfigResource.Type.GROUP)
-                        ? directory.syncPatiently()
+                        ? locator.syncPatiently()
                         : WatchedFuture.completedFuture(false))
                 .thenApplyAsync(
                         synced -> new ConfigReport(
-                                        new SyncedTopics(directory.seenBy(context.caller()), synced), config, request)
+                                        new SyncedTopics(locator.seenBy(context.caller()), synced), config, request)
                                 .build(),
                         context.executor());
     }
@@ -148,7 +148,7 @@ public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
             }
         };
         return ControllerCommands.afterSync(
-                        directory, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, request.validateOnly(), plan)
+                        locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, request.validateOnly(), plan)
                 .thenApply(_ -> response);
     }
 
@@ -188,7 +188,7 @@ public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
             }
         };
         return ControllerCommands.afterSync(
-                        directory, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, request.validateOnly(), plan)
+                        locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, request.validateOnly(), plan)
                 .thenApply(_ -> response);
     }
 
@@ -287,7 +287,7 @@ public record ConfigAdmin(PartitionLocator directory, KafkaConfig config) {
 
     private static Topic topicFor(byte resourceType, String name, SyncedTopics topics) {
         if (resourceType != ConfigResource.Type.TOPIC.id()) {
-            Caller caller = topics.directory().caller();
+            Caller caller = topics.locator().caller();
 
             if (!caller.isUnrestricted() || !caller.mayDoAnything()) {
                 throw Errors.CLUSTER_AUTHORIZATION_FAILED.exception(

@@ -21,7 +21,7 @@ import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
 
 /** ListConfigResources: the caller's topics, and the running nodes. Its first version asks only for subscriptions to client metrics. */
-public record ConfigListing(PartitionLocator directory) {
+public record ConfigListing(PartitionLocator locator) {
     private static final int MAX_FRAME_BYTES = 4096;
 
     public ApiSpec spec() {
@@ -34,8 +34,8 @@ public record ConfigListing(PartitionLocator directory) {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.REPORT),
                 Audited.IF_REFUSED,
                 OnDisconnect.SKIP,
-                (context, request) -> directory.whenCurrent(
-                        () -> list(typesIn(request, context.version()), directory.seenBy(context.caller())),
+                (context, request) -> locator.whenCurrent(
+                        () -> list(typesIn(request, context.version()), locator.seenBy(context.caller())),
                         context.executor()));
     }
 

@@ -87,11 +87,11 @@ final class ConfigReport {
         return switch (ConfigResource.Type.forId(resource.resourceType())) {
             case TOPIC -> {
                 topics.requireRight(name, Uuid.ZERO_UUID, AclOperation.DESCRIBE_CONFIGS);
-                TopicNames.validate(name, topics.directory().caller());
+                TopicNames.validate(name, topics.locator().caller());
                 yield entriesOf(topics.existing(name, Uuid.ZERO_UUID, AclOperation.DESCRIBE_CONFIGS));
             }
             case BROKER -> {
-                if (!topics.directory().caller().mayOnCluster(AclOperation.DESCRIBE_CONFIGS)) {
+                if (!topics.locator().caller().mayOnCluster(AclOperation.DESCRIBE_CONFIGS)) {
                     throw Errors.CLUSTER_AUTHORIZATION_FAILED.exception();
                 }
                 // No name asks for the changes made to all brokers while they run, and there are none.
@@ -109,7 +109,7 @@ final class ConfigReport {
 
     /** A tenant's cap is shown in place of a longer retention, since that is how long messages are really kept. */
     private DescribeConfigsResourceResult entryOf(Topic topic, KafkaSetting setting) {
-        long retention = topics.directory().catalog().tenants().retentionMillis(topic);
+        long retention = topics.locator().catalog().tenants().retentionMillis(topic);
         if (setting.name().equals(Topic.RETENTION_MS) && retention != topic.retentionMillis()) {
             return entry(setting, Long.toString(retention), ConfigSource.TOPIC_CONFIG);
         }
@@ -120,7 +120,7 @@ final class ConfigReport {
 
     /** Tenants read these too, so nothing here may tell of other tenants, or of addresses that clients aren't given. */
     private Stream<DescribeConfigsResourceResult> entriesOfNode(String name) {
-        String id = Integer.toString(topics.directory().broker().nodeId());
+        String id = Integer.toString(topics.locator().broker().nodeId());
         if (!name.equals(id)) {
             throw Errors.INVALID_REQUEST.exception("This is node " + id + ", which knows only its own settings.");
         }
@@ -170,13 +170,13 @@ final class ConfigReport {
 
     /** Where its clients find it, which is the front door if there is one. */
     private Stream<DescribeConfigsResourceResult> entriesOfPlace() {
-        PartitionLocator directory = topics.directory();
-        if (!(directory.topology().node(directory.broker().nodeId()) instanceof NodeInfo node)) {
+        PartitionLocator locator = topics.locator();
+        if (!(locator.topology().node(locator.broker().nodeId()) instanceof NodeInfo node)) {
             return Stream.empty();
         }
-        Address address = directory.addressOf(node);
+        Address address = locator.addressOf(node);
         SecurityProtocol protocol =
-                directory.caller().equals(Caller.ANYONE) ? SecurityProtocol.PLAINTEXT : SecurityProtocol.SASL_SSL;
+                locator.caller().equals(Caller.ANYONE) ? SecurityProtocol.PLAINTEXT : SecurityProtocol.SASL_SSL;
         String listener = protocol + "://" + Utils.formatAddress(address.host(), address.port());
         return Stream.of(
                         fixed("advertised.listeners", ConfigType.LIST, listener, "Where clients find this node."),
@@ -187,18 +187,18 @@ final class ConfigReport {
 
     /** As in Kafka, the group needn't exist. */
     private Stream<DescribeConfigsResourceResult> entriesOfGroup(String name) {
-        if (!topics.directory().caller().mayOnGroup(AclOperation.DESCRIBE_CONFIGS, name)) {
+        if (!topics.locator().caller().mayOnGroup(AclOperation.DESCRIBE_CONFIGS, name)) {
             throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
         }
-        if (topics.directory().caller().namespace().toShort(name).isEmpty()) {
+        if (topics.locator().caller().namespace().toShort(name).isEmpty()) {
             throw Errors.INVALID_REQUEST.exception("A group's name can't be empty.");
         }
         topics.requireCurrent();
         Map<String, String> own =
-                new HashMap<>(topics.directory().catalog().groups().of(name).values());
+                new HashMap<>(topics.locator().catalog().groups().of(name).values());
         own.computeIfPresent(
                 QueueSettings.DEAD_LETTER_TOPIC,
-                (_, topic) -> topics.directory().caller().namespace().toShort(topic));
+                (_, topic) -> topics.locator().caller().namespace().toShort(topic));
         return GroupSettingRules.ALL.stream()
                 .map(setting -> own.containsKey(setting.name())
                         ? entry(setting, setting.valueIn(own), ConfigSource.GROUP_CONFIG)

@@ -11,7 +11,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import quire.broker.Broker;
-import quire.kafka.Doubt;
+import quire.kafka.LateRequestCheck;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.StaleMetadataException;
@@ -45,24 +45,24 @@ final class ControllerCommands {
 
     /** Syncs the catalog, lets {@code plan} add its commands, and completes when all have been answered. */
     static CompletableFuture<Void> afterSync(
-            PartitionLocator directory, RequestContext context, int timeoutMillis, boolean validateOnly, Plan plan) {
-        return after(directory.sync(), directory, context, timeoutMillis, validateOnly, plan);
+            PartitionLocator locator, RequestContext context, int timeoutMillis, boolean validateOnly, Plan plan) {
+        return after(locator.sync(), locator, context, timeoutMillis, validateOnly, plan);
     }
 
     /** For a plan that doesn't look at the catalog. A tenant's login is in it, though, so a tenant waits for a sync. */
     static CompletableFuture<Void> afterLoginCheck(
-            PartitionLocator directory, RequestContext context, int timeoutMillis, Plan plan) {
+            PartitionLocator locator, RequestContext context, int timeoutMillis, Plan plan) {
         if (!context.caller().isUnrestricted()) {
-            return after(directory.syncPatiently(), directory, context, timeoutMillis, false, plan);
+            return after(locator.syncPatiently(), locator, context, timeoutMillis, false, plan);
         }
         ControllerCommands commands = new ControllerCommands(false);
-        plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), false));
-        return commands.run(directory.broker(), timeoutMillis, context);
+        plan.addTo(commands, new SyncedTopics(locator.seenBy(context.caller()), false));
+        return commands.run(locator.broker(), timeoutMillis, context);
     }
 
     private static CompletableFuture<Void> after(
             CompletableFuture<Boolean> sync,
-            PartitionLocator directory,
+            PartitionLocator locator,
             RequestContext context,
             int timeoutMillis,
             boolean validateOnly,
@@ -73,8 +73,8 @@ final class ControllerCommands {
                         throw new StaleMetadataException("its login has been revoked");
                     }
                     ControllerCommands commands = new ControllerCommands(validateOnly);
-                    plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), synced));
-                    return commands.run(directory.broker(), timeoutMillis, context);
+                    plan.addTo(commands, new SyncedTopics(locator.seenBy(context.caller()), synced));
+                    return commands.run(locator.broker(), timeoutMillis, context);
                 },
                 context.executor());
     }
@@ -98,11 +98,14 @@ final class ControllerCommands {
             return WatchedFuture.completedFuture(null);
         }
         int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
-        RequestCancellation client =
-                context.presence() instanceof Doubt doubt ? doubt.asOldAsItMayBe() : context.presence();
+        RequestCancellation client = context.cancellation() instanceof LateRequestCheck lateCheck
+                ? lateCheck.asOldAsItMayBe()
+                : context.cancellation();
         Function<List<AdminCommand>, CompletableFuture<List<AdminResult>>> sendOnceSettled =
                 some -> context.onceSettled(() -> send(some, broker, timeout, client));
-        var results = context.presence() instanceof Doubt doubt && !doubt.isSettled() && onlyAdd(commands)
+        var results = context.cancellation() instanceof LateRequestCheck lateCheck
+                        && !lateCheck.isSettled()
+                        && onlyAdd(commands)
                 ? send(commands, broker, timeout, client)
                         .thenCompose(first -> repeatOvertaken(commands, first, sendOnceSettled))
                 : sendOnceSettled.apply(commands);

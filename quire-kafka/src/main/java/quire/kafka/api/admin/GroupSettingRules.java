@@ -164,7 +164,7 @@ final class GroupSettingRules {
 
     /** @param changes a null value deletes its setting */
     static AdminCommand change(String group, Map<String, @Nullable String> changes, SyncedTopics topics) {
-        Caller caller = topics.directory().caller();
+        Caller caller = topics.locator().caller();
         if (!caller.mayOnGroup(AclOperation.ALTER_CONFIGS, group)) {
             throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
         }
@@ -220,9 +220,9 @@ final class GroupSettingRules {
 
     /** Dead letters are written with the right of whoever names their topic. */
     private static String deadLetterTopic(String group, String name, SyncedTopics topics) {
-        String fullName = topics.directory().caller().namespace().toFull(name);
+        String fullName = topics.locator().caller().namespace().toFull(name);
         topics.requireRight(fullName, Uuid.ZERO_UUID, AclOperation.WRITE);
-        if (!(topics.directory().catalog().topic(fullName) instanceof Topic topic)
+        if (!(topics.locator().catalog().topic(fullName) instanceof Topic topic)
                 || !topic.tenant().equals(Topic.tenantOf(group))) {
             throw new InvalidConfigurationException(
                     "The group's tenant has no topic " + fullName + ". Create the dead-letter topic first.");

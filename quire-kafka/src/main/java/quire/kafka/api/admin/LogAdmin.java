@@ -40,7 +40,7 @@ import quire.model.Outcome;
 import quire.model.WatchedFuture;
 
 /** DeleteRecords and DescribeLogDirs: what partitions hold. */
-public record LogAdmin(PartitionLocator directory) {
+public record LogAdmin(PartitionLocator locator) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final int WAITS_FOR_ARRIVALS = 3;
 
@@ -73,7 +73,7 @@ public record LogAdmin(PartitionLocator directory) {
     private CompletableFuture<DescribeLogDirsResponseData> describe(
             RequestContext context, DescribeLogDirsRequestData request) {
         context.requireIntendedNode();
-        return new LogAdmin(directory.seenBy(context.caller())).sizes(request, context.executor());
+        return new LogAdmin(locator.seenBy(context.caller())).sizes(request, context.executor());
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
@@ -84,8 +84,7 @@ public record LogAdmin(PartitionLocator directory) {
                                 PartitionRef.named(topic.name(), partition.partitionIndex()),
                                 PartitionLocator.NO_EPOCH)))
                 .toList();
-        return directory
-                .seenBy(context.caller(), AclOperation.DELETE)
+        return locator.seenBy(context.caller(), AclOperation.DELETE)
                 .confirming()
                 .locateForCertain(questions, context.executor())
                 .thenComposeAsync(found -> trim(context, request, found.iterator()), context.executor());
@@ -113,7 +112,7 @@ public record LogAdmin(PartitionLocator directory) {
         result.setErrorCode(error.code()).setLowWatermark(-1);
         if (location instanceof Location.Here here) {
             long start = here.startOffset();
-            if (!directory.isStillHere(here)) {
+            if (!locator.isStillHere(here)) {
                 result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             } else if (error == Errors.NONE) {
                 result.setLowWatermark(start);
@@ -153,8 +152,7 @@ public record LogAdmin(PartitionLocator directory) {
     private CompletableFuture<DescribeLogDirsResponseData> sizes(
             DescribeLogDirsRequestData request, Executor executor) {
         Map<String, DescribeLogDirsTopic> sizes = new LinkedHashMap<>();
-        return directory
-                .whenCurrent(() -> addSizes(questionsIn(request), sizes), executor)
+        return locator.whenCurrent(() -> addSizes(questionsIn(request), sizes), executor)
                 .thenCompose(arriving -> addOnArrival(arriving, sizes, executor, WAITS_FOR_ARRIVALS))
                 .thenApply(_ -> new DescribeLogDirsResponseData()
                         .setResults(List.of(new DescribeLogDirsResult()
@@ -177,8 +175,7 @@ public record LogAdmin(PartitionLocator directory) {
         if (waitsLeft == 0) {
             throw new StaleMetadataException("a partition that this node is to lead has no size yet");
         }
-        return directory
-                .confirming()
+        return locator.confirming()
                 .awaitArrivals(arriving, executor)
                 .thenComposeAsync(
                         _ -> addOnArrival(addSizes(arriving.stream(), sizes), sizes, executor, waitsLeft - 1),
@@ -187,7 +184,7 @@ public record LogAdmin(PartitionLocator directory) {
 
     private Stream<PartitionLocator.Question> questionsIn(DescribeLogDirsRequestData request) {
         return request.topics() == null
-                ? directory.topics().stream()
+                ? locator.topics().stream()
                         .flatMap(topic -> questionsAbout(
                                 topic.name(),
                                 IntStream.range(0, topic.partitionCount()).boxed()))
@@ -206,13 +203,13 @@ public record LogAdmin(PartitionLocator directory) {
         List<PartitionLocator.Question> arriving = new ArrayList<>();
         questions.forEach(question -> {
             PartitionRef partition = question.partition();
-            if (directory.locate(partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here) {
+            if (locator.locate(partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here) {
                 sizes.computeIfAbsent(here.topic().name(), name -> new DescribeLogDirsTopic().setName(name))
                         .partitions()
                         .add(new DescribeLogDirsPartition()
                                 .setPartitionIndex(partition.index())
                                 .setPartitionSize(here.journal().retainedBytes(here.pieceId())));
-            } else if (directory.routeIfExpectedHere(partition, PartitionLocator.NO_EPOCH) != null) {
+            } else if (locator.routeIfExpectedHere(partition, PartitionLocator.NO_EPOCH) != null) {
                 arriving.add(question);
             }
         });

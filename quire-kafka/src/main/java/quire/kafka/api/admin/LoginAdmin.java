@@ -40,7 +40,7 @@ import quire.security.Verifier;
  * DescribeUserScramCredentials and AlterUserScramCredentials. A login's name is what its clients log in with, so it begins with
  * its tenant's in both styles of names.
  */
-public record LoginAdmin(PartitionLocator directory) {
+public record LoginAdmin(PartitionLocator locator) {
     /** Enough to replace every login at once. */
     private static final int MAX_CHANGES = 4 * Tenant.MAX_LOGINS;
 
@@ -57,7 +57,7 @@ public record LoginAdmin(PartitionLocator directory) {
                         Audited.IF_REFUSED,
                         OnDisconnect.SKIP,
                         (context, request) ->
-                                directory.whenCurrent(() -> describe(context.caller(), request), context.executor())),
+                                locator.whenCurrent(() -> describe(context.caller(), request), context.executor())),
                 ApiSpec.of(
                         ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
                         AlterUserScramCredentialsRequestData.class,
@@ -80,7 +80,7 @@ public record LoginAdmin(PartitionLocator directory) {
 
     private DescribeUserScramCredentialsResponseData describe(
             Caller caller, DescribeUserScramCredentialsRequestData request) {
-        Tenants tenants = directory.catalog().tenants();
+        Tenants tenants = locator.catalog().tenants();
         Stream<Tenant> seen =
                 caller.tenant() instanceof String own ? Stream.ofNullable(tenants.named(own)) : tenants.all().stream();
         Map<String, Login> logins = new TreeMap<>();
@@ -143,7 +143,7 @@ public record LoginAdmin(PartitionLocator directory) {
                 });
             }
         };
-        return ControllerCommands.afterSync(directory, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
+        return ControllerCommands.afterSync(locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
                 .whenComplete(
                         (_, failure) -> caller.setChangingOwnLogin(failure == null && caller.isChangingOwnLogin()))
                 .thenApply(_ -> response);
@@ -156,7 +156,7 @@ public record LoginAdmin(PartitionLocator directory) {
             throw Errors.UNACCEPTABLE_CREDENTIAL.exception(Login.namingRule(asker.tenant()));
         }
         String before =
-                directory.catalog().tenants().login(edit.login) instanceof Login present ? present.verifier() : "";
+                locator.catalog().tenants().login(edit.login) instanceof Login present ? present.verifier() : "";
         Verifier after = edit.change.apply(before.isEmpty() ? Verifier.NONE : Verifier.decode(before));
         if (edits.isRepeated(edit)) {
             throw Errors.DUPLICATE_RESOURCE.exception("A request can make one change to a login.");

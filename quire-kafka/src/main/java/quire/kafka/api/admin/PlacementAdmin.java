@@ -38,7 +38,7 @@ import quire.model.metadata.Topic;
  * Kafka's requests about where partitions lie and who leads them. Quire places journals, which many tenants share, so these change
  * nothing. They report what is so, grant what is so already, and say why they refuse the rest.
  */
-public record PlacementAdmin(PartitionLocator directory) {
+public record PlacementAdmin(PartitionLocator locator) {
     private static final Cost COST = Cost.ofSurvey(4 << 20, Cost.Reply.REPORT);
     private static final ApiError UNKNOWN = new ApiError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     private static final ApiError NOT_NEEDED = new ApiError(Errors.ELECTION_NOT_NEEDED);
@@ -79,8 +79,8 @@ public record PlacementAdmin(PartitionLocator directory) {
     }
 
     private <R> ApiSpec.Handler<R> whenCurrent(BiFunction<PlacementAdmin, R, ApiMessage> answer) {
-        return (context, request) -> directory.whenCurrent(
-                () -> answer.apply(new PlacementAdmin(directory.seenBy(context.caller(), AclOperation.ANY)), request),
+        return (context, request) -> locator.whenCurrent(
+                () -> answer.apply(new PlacementAdmin(locator.seenBy(context.caller(), AclOperation.ANY)), request),
                 context.executor());
     }
 
@@ -88,7 +88,7 @@ public record PlacementAdmin(PartitionLocator directory) {
     private ListPartitionReassignmentsResponseData list(ListPartitionReassignmentsRequestData request) {
         var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
         if (request.topics() == null) {
-            directory.topics().forEach(topic -> listMoving(topic.name(), indexesOf(topic), response));
+            locator.topics().forEach(topic -> listMoving(topic.name(), indexesOf(topic), response));
         } else {
             request.topics().forEach(topic -> listMoving(topic.name(), topic.partitionIndexes(), response));
         }
@@ -165,7 +165,7 @@ public record PlacementAdmin(PartitionLocator directory) {
                     .forEach(topic -> results.add(elect(topic.topic(), topic.partitions(), isUnclean)));
             return response;
         }
-        for (Topic topic : directory.topics()) {
+        for (Topic topic : locator.topics()) {
             ReplicaElectionResult needed = elect(topic.name(), indexesOf(topic), isUnclean);
             needed.partitionResult().removeIf(each -> each.errorCode() == Errors.ELECTION_NOT_NEEDED.code());
             if (!needed.partitionResult().isEmpty()) {
@@ -210,11 +210,11 @@ public record PlacementAdmin(PartitionLocator directory) {
 
     /** Null if there is no such partition. */
     private @Nullable JournalRow journalOf(String name, int index) {
-        Topic topic = directory.topic(name, Uuid.ZERO_UUID);
+        Topic topic = locator.topic(name, Uuid.ZERO_UUID);
         if (topic == null || index < 0 || index >= topic.partitionCount()) {
             return null;
         }
-        Routing routing = directory.broker().cluster().routing();
+        Routing routing = locator.broker().cluster().routing();
         return routing.topology().journal(routing.routes().of(topic, index).journal());
     }
 }

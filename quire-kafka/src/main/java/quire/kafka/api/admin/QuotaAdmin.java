@@ -33,7 +33,7 @@ import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
 
 /** DescribeClientQuotas and AlterClientQuotas. A tenant is one of Kafka's users, and all its logins share that user's quotas. */
-public record QuotaAdmin(PartitionLocator directory) {
+public record QuotaAdmin(PartitionLocator locator) {
     private static final Set<String> ENTITY_TYPES =
             Set.of(ClientQuotaEntity.USER, ClientQuotaEntity.CLIENT_ID, ClientQuotaEntity.IP);
 
@@ -53,7 +53,7 @@ public record QuotaAdmin(PartitionLocator directory) {
                         Audited.IF_REFUSED,
                         OnDisconnect.SKIP,
                         (context, request) ->
-                                directory.whenCurrent(() -> describe(context.caller(), request), context.executor())),
+                                locator.whenCurrent(() -> describe(context.caller(), request), context.executor())),
                 ApiSpec.of(
                         ApiKeys.ALTER_CLIENT_QUOTAS,
                         AlterClientQuotasRequestData.class,
@@ -79,7 +79,7 @@ public record QuotaAdmin(PartitionLocator directory) {
 
     private DescribeClientQuotasResponseData describe(Caller caller, DescribeClientQuotasRequestData request) {
         check(request.components());
-        Tenants tenants = directory.catalog().tenants();
+        Tenants tenants = locator.catalog().tenants();
         List<EntryData> entries = usersMatching(request, caller, tenants)
                 .map(user -> entryOf(user, tenants))
                 .filter(entry -> !entry.values().isEmpty() && caller.isCurrent())

@@ -9,7 +9,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.model.metadata.Topic;
 
 /** The catalog just after an attempt to sync it. Its look-ups throw the error that the client should get. */
-record SyncedTopics(PartitionLocator directory, boolean synced) {
+record SyncedTopics(PartitionLocator locator, boolean synced) {
     Topic existing(@Nullable String name, Uuid id, AclOperation operation) {
         PartitionLocator allowed = requireRight(name, id, operation);
         requireCurrent();
@@ -22,7 +22,7 @@ record SyncedTopics(PartitionLocator directory, boolean synced) {
 
     /** Returns a view of the topics that the caller may do this to. */
     PartitionLocator requireRight(@Nullable String name, Uuid id, AclOperation operation) {
-        PartitionLocator allowed = directory.seenBy(directory.caller(), operation);
+        PartitionLocator allowed = locator.seenBy(locator.caller(), operation);
         if (allowed.isDenied(name, id)) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
         }
@@ -39,7 +39,7 @@ record SyncedTopics(PartitionLocator directory, boolean synced) {
 
     boolean isTaken(String name) {
         requireController();
-        return directory.catalog().topic(name) != null;
+        return locator.catalog().topic(name) != null;
     }
 
     void requireCurrent() {

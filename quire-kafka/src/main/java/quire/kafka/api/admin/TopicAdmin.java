@@ -51,7 +51,7 @@ import quire.model.metadata.Topic;
  * <p>Whatever changes an existing topic syncs first, so that a name never stands for a topic that has since been
  * deleted and made again.
  */
-public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
+public record TopicAdmin(PartitionLocator locator, KafkaConfig config) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final AdminCommand DELETION_OF_NOTHING = new AdminCommand.DeleteTopic(-1);
     private static final int AUTO_CREATE_TIMEOUT_MILLIS = 2000;
@@ -95,7 +95,8 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
     }
 
     /** Creates these topics if mentioning a topic may. False if one that is still missing may yet appear. */
-    public CompletableFuture<Boolean> createMentioned(List<String> names, Caller caller, RequestCancellation presence) {
+    public CompletableFuture<Boolean> createMentioned(
+            List<String> names, Caller caller, RequestCancellation cancellation) {
         List<AdminCommand> commands = names.stream()
                 .filter(name -> config.newTopics().autoCreate()
                         && TopicNames.isLegal(name, caller)
@@ -105,9 +106,8 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
         if (commands.isEmpty() || caller.isRevoked()) {
             return WatchedFuture.completedFuture(true);
         }
-        return directory
-                .broker()
-                .administer(commands, AUTO_CREATE_TIMEOUT_MILLIS, presence)
+        return locator.broker()
+                .administer(commands, AUTO_CREATE_TIMEOUT_MILLIS, cancellation)
                 .thenApply(_ -> false);
     }
 
@@ -132,8 +132,8 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
         };
         // The controller judges a real creation, but a dry run is judged by the catalog here.
         var done = request.validateOnly()
-                ? ControllerCommands.afterSync(directory, context, request.timeoutMs(), true, plan)
-                : ControllerCommands.afterLoginCheck(directory, context, request.timeoutMs(), plan);
+                ? ControllerCommands.afterSync(locator, context, request.timeoutMs(), true, plan)
+                : ControllerCommands.afterLoginCheck(locator, context, request.timeoutMs(), plan);
         return done.thenApply(_ -> response);
     }
 
@@ -177,7 +177,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
     }
 
     private void describeCreated(CreatableTopic wanted, CreatableTopicResult result, Caller caller) {
-        Topic topic = directory.catalog().topic(wanted.name());
+        Topic topic = locator.catalog().topic(wanted.name());
         result.setTopicId(topic == null ? Uuid.ZERO_UUID : TopicIds.of(topic));
         if (!caller.mayOnTopic(AclOperation.DESCRIBE_CONFIGS, wanted.name())) {
             result.setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
@@ -236,7 +236,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
                         error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
             }
         };
-        return ControllerCommands.afterSync(directory, context, request.timeoutMs(), false, plan)
+        return ControllerCommands.afterSync(locator, context, request.timeoutMs(), false, plan)
                 .thenCompose(_ -> confirmAbsences(response, request.timeoutMs(), context))
                 .thenApply(_ -> response);
     }
@@ -257,7 +257,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
                 }
             });
         }
-        return commands.run(directory.broker(), timeoutMillis, context);
+        return commands.run(locator.broker(), timeoutMillis, context);
     }
 
     private CompletableFuture<CreatePartitionsResponseData> grow(
@@ -275,7 +275,7 @@ public record TopicAdmin(PartitionLocator directory, KafkaConfig config) {
                         error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
             }
         };
-        return ControllerCommands.afterSync(directory, context, request.timeoutMs(), request.validateOnly(), plan)
+        return ControllerCommands.afterSync(locator, context, request.timeoutMs(), request.validateOnly(), plan)
                 .thenApply(_ -> response);
     }
 

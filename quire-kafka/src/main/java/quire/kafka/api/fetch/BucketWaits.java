@@ -24,15 +24,15 @@ final class BucketWaits {
     }
 
     /** Returns whether the partition can be read now. */
-    boolean prepare(FetchPartitionResult portion, Location.Here at, int maxBytes) {
-        FetchCursor cursor = portion.cursor;
+    boolean prepare(FetchPartitionResult result, Location.Here at, int maxBytes) {
+        FetchCursor cursor = result.cursor;
         if (waits.containsKey(cursor) || (prepared.size() == MAX_PARTITIONS && !prepared.contains(cursor))) {
             return false;
         }
         prepared.add(cursor);
         Runnable endWait = at.journal()
                 .prepareRead(
-                        at.topic(), at.route(), portion.readOffset, maxBytes, () -> loop.execute(() -> wake(cursor)));
+                        at.topic(), at.route(), result.readOffset, maxBytes, () -> loop.execute(() -> wake(cursor)));
         if (endWait != null) {
             waits.put(cursor, endWait);
         }
@@ -48,8 +48,8 @@ final class BucketWaits {
     /** A reply with neither records nor an error would say that they have nothing to read. Clients retry, and keep their place. */
     void refuseWaiting() {
         for (FetchCursor cursor : waits.keySet()) {
-            if (cursor.portion instanceof FetchPartitionResult portion && !portion.isRefused()) {
-                portion.error = Errors.KAFKA_STORAGE_ERROR;
+            if (cursor.result instanceof FetchPartitionResult result && !result.isRefused()) {
+                result.error = Errors.KAFKA_STORAGE_ERROR;
             }
         }
     }

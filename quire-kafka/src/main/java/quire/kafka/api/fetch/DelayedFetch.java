@@ -52,7 +52,7 @@ final class DelayedFetch implements Runnable {
     }
 
     private final FetchSession session;
-    private final InFlightRequest exchange;
+    private final InFlightRequest inFlight;
     private final Loop loop;
     private final int sessionId;
     private final long arrival;
@@ -76,7 +76,7 @@ final class DelayedFetch implements Runnable {
     private boolean hasWaitedForBucket;
 
     /** Most polls end with nothing to look at, and never need one. */
-    private @Nullable FetchResponseBuilder draft;
+    private @Nullable FetchResponseBuilder responseBuilder;
 
     private @Nullable Runnable placeInLine;
     private State state = State.LOOKING;
@@ -90,22 +90,22 @@ final class DelayedFetch implements Runnable {
     /** @param keepCursors false if the node can't spare the memory to keep them after this request */
     DelayedFetch(
             FetchSession session,
-            InFlightRequest exchange,
+            InFlightRequest inFlight,
             FetchRequestData request,
             int sessionId,
             boolean full,
             boolean keepCursors) {
         this.session = session;
-        this.exchange = exchange;
+        this.inFlight = inFlight;
         this.sessionId = sessionId;
-        arrival = session.directory.broker().barrier().moment();
+        arrival = session.locator.broker().barrier().moment();
 
         this.keepCursors = keepCursors;
-        loop = exchange.loop();
+        loop = inFlight.loop();
         minBytes = request.minBytes();
         maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
         immediate = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
-        explainsDelays = !ConsumerProfile.restartsAfterErrors(exchange, request);
+        explainsDelays = !ConsumerProfile.restartsAfterErrors(inFlight, request);
         maxBytes = request.maxBytes();
         this.full = full;
         readsCommitted = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
@@ -113,21 +113,21 @@ final class DelayedFetch implements Runnable {
 
     void start() {
         // Cursors that the node can't afford aren't kept for as long as a debt may last.
-        if (exchange.allowance().fetchHoldMillis() == 0 || !keepCursors) {
+        if (inFlight.allowance().fetchHoldMillis() == 0 || !keepCursors) {
             look();
             return;
         }
         become(State.IN_DEBT);
         // Sarama sends its heartbeat only once its fetch has been answered.
-        int mostMillis = exchange.isFromMember() ? DEBT_MILLIS : Math.max(DEBT_MILLIS, maxWaitMillis);
-        Runnable cancel = loop.after(mostMillis, exchange.guarded(() -> {
+        int mostMillis = inFlight.isFromMember() ? DEBT_MILLIS : Math.max(DEBT_MILLIS, maxWaitMillis);
+        Runnable cancel = loop.after(mostMillis, inFlight.guarded(() -> {
             if (state == State.IN_DEBT) {
                 hurry();
             }
         }));
-        exchange.afterDebt(() -> {
+        inFlight.afterDebt(() -> {
             cancel.run();
-            if (state == State.IN_DEBT && !exchange.isAbandoned()) {
+            if (state == State.IN_DEBT && !inFlight.isAbandoned()) {
                 look();
             } else if (state == State.IN_DEBT) {
                 abandon();
@@ -165,15 +165,15 @@ final class DelayedFetch implements Runnable {
     }
 
     void abandon() {
-        if (draft != null) {
-            draft.results.discardRecords();
+        if (responseBuilder != null) {
+            responseBuilder.results.discardRecords();
         }
         end();
-        exchange.finishWithoutReply();
+        inFlight.finishWithoutReply();
     }
 
     private void giveUpOnArrivals() {
-        draft().giveUpOnEarlyCursors();
+        response().giveUpOnEarlyCursors();
         expire();
     }
 
@@ -186,52 +186,52 @@ final class DelayedFetch implements Runnable {
 
     private void look() {
         become(State.LOOKING);
-        if (draft != null || full || session.hasQueued()) {
-            lookAtCursors(draft());
+        if (responseBuilder != null || full || session.hasQueued()) {
+            lookAtCursors(response());
         } else if (due || immediate || minBytes <= 0) {
             end();
-            session.emptyReply.send(exchange, sessionId);
+            session.emptyReply.send(inFlight, sessionId);
         } else {
             park();
         }
     }
 
-    private FetchResponseBuilder draft() {
-        if (draft == null) {
-            draft = new FetchResponseBuilder(
+    private FetchResponseBuilder response() {
+        if (responseBuilder == null) {
+            responseBuilder = new FetchResponseBuilder(
                     session,
-                    new FetchRecordCollector(loop, exchange.replies(), exchange.allowance(), maxBytes),
+                    new FetchRecordCollector(loop, inFlight.replies(), inFlight.allowance(), maxBytes),
                     arrival,
                     full,
                     readsCommitted);
         }
-        return draft;
+        return responseBuilder;
     }
 
-    private void lookAtCursors(FetchResponseBuilder draft) {
-        FetchRecordCollector harvest = draft.harvest;
-        if (draft.waitingChecks() == null) {
-            draft.examineQueuedCursors();
+    private void lookAtCursors(FetchResponseBuilder response) {
+        FetchRecordCollector records = response.records;
+        if (response.waitingChecks() == null) {
+            response.examineQueuedCursors();
         }
-        due |= draft.results.refusesAny();
-        if (draft.waitingChecks() instanceof DivergenceChecks checks) {
-            await(checks.runSome(), loop, draft::settleChecks);
-        } else if (draft.hasDoubts()) {
-            await(draft.askAboutDoubts(loop), loop, draft::settleDoubts);
-        } else if (draft.followerWaits() instanceof FollowerWaits waits) {
-            await(waits.whenAnswered(), loop, draft::settleFollowerWaits);
-        } else if (harvest.needsDisk()) {
-            await(harvest.readFromDisk(), loop::executeBulk, this::acceptReads);
-        } else if (harvest.isStarved() && !due) {
+        due |= response.results.refusesAny();
+        if (response.waitingChecks() instanceof DivergenceChecks checks) {
+            await(checks.runSome(), loop, response::settleChecks);
+        } else if (response.hasDoubts()) {
+            await(response.askAboutDoubts(loop), loop, response::settleDoubts);
+        } else if (response.followerWaits() instanceof FollowerWaits waits) {
+            await(waits.whenAnswered(), loop, response::settleFollowerWaits);
+        } else if (records.needsDisk()) {
+            await(records.readFromDisk(), loop::executeBulk, this::acceptReads);
+        } else if (records.isStarved() && !due) {
             waitForMemory();
-        } else if (harvest.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !draft.results.refusesAny()) {
+        } else if (records.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !response.results.refusesAny()) {
             waitForBucket();
-        } else if (due || immediate || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
-            confirmAndAnswer(draft);
+        } else if (due || immediate || records.sizeBytes() >= minBytes || records.shouldNotWait()) {
+            confirmAndAnswer(response);
         } else {
-            if (draft.hasEarlyCursors() && earlyDeadline == null) {
+            if (response.hasEarlyCursors() && earlyDeadline == null) {
                 earlyDeadline = new LongPollTimers.Alarm(this::giveUpOnArrivals);
-                loop.alarms().set(earlyDeadline, PartitionLocator.EARLY_MILLIS);
+                loop.timers().set(earlyDeadline, PartitionLocator.EARLY_MILLIS);
             }
             park();
         }
@@ -249,7 +249,7 @@ final class DelayedFetch implements Runnable {
      * don't wait, and take it with them.
      */
     private void acceptReads(List<FetchRecordCollector.DiskRead> reads) {
-        if (draft().harvest.accept(reads)) {
+        if (response().records.accept(reads)) {
             setDeadline(Math.min(maxWaitMillis, FAILED_READ_MILLIS));
         }
     }
@@ -260,7 +260,7 @@ final class DelayedFetch implements Runnable {
                 hasWaitedForBucket = true;
                 wake();
             });
-            loop.alarms().set(bucketDeadline, BUCKET_WAIT_MILLIS);
+            loop.timers().set(bucketDeadline, BUCKET_WAIT_MILLIS);
         }
         if (immediate) {
             become(State.PARKED);
@@ -274,7 +274,7 @@ final class DelayedFetch implements Runnable {
             placeInLine = this::onMemory;
             setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
         }
-        exchange.replies().joinLine(placeInLine);
+        inFlight.replies().joinLine(placeInLine);
         become(State.PARKED);
     }
 
@@ -286,16 +286,16 @@ final class DelayedFetch implements Runnable {
     }
 
     private void tryAgain() {
-        if (draft != null && draft.harvest.isStarved()) {
-            draft.harvest.startOver();
-            draft.results.queueCursorsAgain();
+        if (responseBuilder != null && responseBuilder.records.isStarved()) {
+            responseBuilder.records.startOver();
+            responseBuilder.results.queueCursorsAgain();
         }
         look();
     }
 
     private <T> void await(CompletableFuture<T> future, Executor onLoop, Consumer<T> then) {
         become(State.BUSY);
-        exchange.giveUpIfFails(future.whenCompleteAsync(
+        inFlight.giveUpIfFails(future.whenCompleteAsync(
                 (result, failure) -> {
                     if (state != State.BUSY) {
                         return;
@@ -305,45 +305,45 @@ final class DelayedFetch implements Runnable {
                         look();
                     } else {
                         abandon();
-                        exchange.dismissClient();
+                        inFlight.dismissClient();
                     }
                 },
                 onLoop));
     }
 
     /** Only now, so that a fetch asks nobody while it is parked, and profits from all who did. */
-    private void confirmAndAnswer(FetchResponseBuilder draft) {
+    private void confirmAndAnswer(FetchResponseBuilder response) {
         if (explainsDelays) {
-            draft.harvest.giveUpOnTheBucket();
+            response.records.giveUpOnTheBucket();
         }
-        LeadershipWait wait = session.directory.broker().barrier().leadershipSince(arrival, loop);
-        draft.results.requireLeaderships(wait);
+        LeadershipWait wait = session.locator.broker().barrier().leadershipSince(arrival, loop);
+        response.results.requireLeaderships(wait);
         CompletableFuture<Void> settled = wait.await();
-        if (readsCommitted && draft.results.findAborts() instanceof CompletableFuture<?> search) {
+        if (readsCommitted && response.results.findAborts() instanceof CompletableFuture<?> search) {
             settled = WatchedFuture.allOf(settled, search);
         }
         if (settled.isDone()) {
             answer();
         } else {
             become(State.BUSY);
-            settled.thenRun(() -> loop.execute(exchange.guarded(() -> answerIfWaiting(wait))));
+            settled.thenRun(() -> loop.execute(inFlight.guarded(() -> answerIfWaiting(wait))));
         }
     }
 
     private void answerIfWaiting(LeadershipWait wait) {
         if (state == State.BUSY) {
-            draft().results.refuseUnconfirmed(wait);
+            response().results.refuseUnconfirmed(wait);
             answer();
         }
     }
 
     private void answer() {
-        var response = draft().finish(exchange, sessionId, explainsDelays);
-        boolean sendsAway = draft().results.mustSendClientAway();
+        var response = response().finish(inFlight, sessionId, explainsDelays);
+        boolean sendsAway = response().results.mustSendClientAway();
         end();
-        exchange.reply(response);
+        inFlight.reply(response);
         if (sendsAway) {
-            exchange.sendClientAway();
+            inFlight.sendClientAway();
         }
     }
 
@@ -357,18 +357,18 @@ final class DelayedFetch implements Runnable {
             bucketDeadline.cancel();
         }
         if (placeInLine != null) {
-            exchange.replies().leaveLine(placeInLine);
+            inFlight.replies().leaveLine(placeInLine);
         }
-        if (draft != null) {
-            draft.harvest.close();
-            draft.close();
+        if (responseBuilder != null) {
+            responseBuilder.records.close();
+            responseBuilder.close();
         }
-        session.pollEnded(exchange, keepCursors);
+        session.pollEnded(inFlight, keepCursors);
     }
 
     private void setDeadline(int millis) {
         deadlineSet = true;
-        loop.alarms().set(deadline, millis);
+        loop.timers().set(deadline, millis);
     }
 
     private void become(State next) {

@@ -16,7 +16,7 @@ import quire.model.entry.CommittedBatch;
  * the others. So a result is dropped as it arrives, unless it fits into {@link #mostBytes}. The first read's always does.
  */
 final class DiskReads {
-    private record Wanted(FetchPartitionResult portion, Location.Here at, int bytes) {}
+    private record Wanted(FetchPartitionResult result, Location.Here at, int bytes) {}
 
     private final List<Wanted> wanted = new ArrayList<>();
     /** A future that is done would keep its batches, dropped or not. */
@@ -25,13 +25,13 @@ final class DiskReads {
     private int keptForFirst;
     private int spareBytes;
 
-    synchronized void add(FetchPartitionResult portion, Location.Here at, int bytes) {
+    synchronized void add(FetchPartitionResult result, Location.Here at, int bytes) {
         if (wanted.isEmpty()) {
             keptForFirst = Math.max(bytes, at.topic().largestBatchBytes());
         } else {
             spareBytes += bytes;
         }
-        wanted.add(new Wanted(portion, at, bytes));
+        wanted.add(new Wanted(result, at, bytes));
     }
 
     /** Before {@link #start}. */
@@ -45,11 +45,11 @@ final class DiskReads {
         for (Wanted each : wanted) {
             boolean isFirst = results.isEmpty();
             Location.Here at = each.at();
-            var read = at.journal().readPrepared(at.topic(), at.route(), each.portion().readOffset, each.bytes());
+            var read = at.journal().readPrepared(at.topic(), at.route(), each.result().readOffset, each.bytes());
             unfinished.add(read);
             results.add(read.handle((batches, _) -> {
                 unfinished.remove(read);
-                return new DiskRead(each.portion(), tryKeep(batches, isFirst) ? batches : List.of());
+                return new DiskRead(each.result(), tryKeep(batches, isFirst) ? batches : List.of());
             }));
         }
         return WatchedFuture.allOf(results.toArray(CompletableFuture[]::new))

@@ -24,23 +24,23 @@ final class DivergenceChecks {
 
     /** @param divergence null if the client's history agrees with the partition's, or there is an error */
     record Result(
-            FetchPartitionResult portion,
+            FetchPartitionResult partitionResult,
             int leaderEpoch,
             Errors error,
             @Nullable EpochEnd divergence) {}
 
-    private record Check(FetchPartitionResult portion, Location.Here here) {}
+    private record Check(FetchPartitionResult partitionResult, Location.Here here) {}
 
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final Queue<Check> waiting = new ArrayDeque<>();
     private final List<CompletableFuture<?>> searches = new ArrayList<>();
 
-    DivergenceChecks(PartitionLocator directory) {
-        this.directory = directory;
+    DivergenceChecks(PartitionLocator locator) {
+        this.locator = locator;
     }
 
-    void add(FetchPartitionResult portion, Location.Here here) {
-        waiting.add(new Check(portion, here));
+    void add(FetchPartitionResult result, Location.Here here) {
+        waiting.add(new Check(result, here));
     }
 
     boolean isEmpty() {
@@ -51,7 +51,7 @@ final class DivergenceChecks {
         searches.clear();
         List<CompletableFuture<Result>> results = new ArrayList<>();
         while (results.size() < AT_ONCE && waiting.poll() instanceof Check check) {
-            results.add(run(check.portion(), check.here()));
+            results.add(run(check.partitionResult(), check.here()));
         }
         return WatchedFuture.allOf(results.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
@@ -61,27 +61,28 @@ final class DivergenceChecks {
         searches.forEach(search -> search.cancel(false));
     }
 
-    private CompletableFuture<Result> run(FetchPartitionResult portion, Location.Here here) {
-        int epoch = portion.cursor.lastFetchedEpoch;
-        long offset = portion.cursor.offset;
+    private CompletableFuture<Result> run(FetchPartitionResult result, Location.Here here) {
+        int epoch = result.cursor.lastFetchedEpoch;
+        long offset = result.cursor.offset;
         int current = here.epoch();
         if (epoch > current) {
-            return ifConfirmed(here, new Result(portion, current, Errors.OFFSET_OUT_OF_RANGE, null));
+            return ifConfirmed(here, new Result(result, current, Errors.OFFSET_OUT_OF_RANGE, null));
         }
         CompletableFuture<EpochEnd> search = here.journal().findEpochEnd(here.topic(), here.route(), epoch);
         searches.add(search);
         return search.thenCompose(end -> offset < here.startOffset() || (end.epoch() == epoch && end.offset() >= offset)
-                        ? completedFuture(new Result(portion, current, Errors.NONE, null))
-                        : ifConfirmed(here, new Result(portion, current, Errors.NONE, end)))
-                .exceptionally(_ -> new Result(portion, current, Errors.KAFKA_STORAGE_ERROR, null));
+                        ? completedFuture(new Result(result, current, Errors.NONE, null))
+                        : ifConfirmed(here, new Result(result, current, Errors.NONE, end)))
+                .exceptionally(_ -> new Result(result, current, Errors.KAFKA_STORAGE_ERROR, null));
     }
 
     /** A deposed leader may be behind its client, and must not make it give up its place. */
     private CompletableFuture<Result> ifConfirmed(Location.Here here, Result result) {
         return here.journal()
                 .confirm()
-                .thenApply(confirmed -> confirmed && here.isLed() && directory.isStillHere(here)
+                .thenApply(confirmed -> confirmed && here.isLed() && locator.isStillHere(here)
                         ? result
-                        : new Result(result.portion(), result.leaderEpoch(), Errors.NOT_LEADER_OR_FOLLOWER, null));
+                        : new Result(
+                                result.partitionResult(), result.leaderEpoch(), Errors.NOT_LEADER_OR_FOLLOWER, null));
     }
 }

@@ -9,8 +9,8 @@ final class EmptyReply {
     private final FetchResponseData response = new FetchResponseData();
     private final ObjectSerializationCache sizes = new ObjectSerializationCache();
 
-    void send(InFlightRequest exchange, int sessionId) {
+    void send(InFlightRequest request, int sessionId) {
         // The last client may have been throttled.
-        exchange.reply(response.setSessionId(sessionId).setThrottleTimeMs(0), sizes);
+        request.reply(response.setSessionId(sessionId).setThrottleTimeMs(0), sizes);
     }
 }

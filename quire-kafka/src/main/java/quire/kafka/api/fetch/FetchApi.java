@@ -17,14 +17,14 @@ import quire.model.metadata.Topic;
 public final class FetchApi implements Broker.Listener {
     private static final int MAX_FRAME_BYTES = 8 << 20;
 
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final List<Loop> loops;
     private final List<PartitionWatches> watches;
     private final List<EmptyReply> emptyReplies;
     private final CursorAllowance allowance;
 
-    public FetchApi(PartitionLocator directory, List<Loop> loops, long sessionMemoryBytes) {
-        this.directory = directory;
+    public FetchApi(PartitionLocator locator, List<Loop> loops, long sessionMemoryBytes) {
+        this.locator = locator;
         this.loops = loops;
         watches = loops.stream().map(PartitionWatches::new).toList();
         emptyReplies = loops.stream().map(_ -> new EmptyReply()).toList();
@@ -41,7 +41,7 @@ public final class FetchApi implements Broker.Listener {
                 (loop, caller) -> {
                     int index = loops.indexOf(loop);
                     return new FetchSession(
-                            directory.namedBy(caller, AclOperation.READ),
+                            locator.namedBy(caller, AclOperation.READ),
                             watches.get(index),
                             emptyReplies.get(index),
                             allowance);

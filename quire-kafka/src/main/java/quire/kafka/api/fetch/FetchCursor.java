@@ -47,7 +47,7 @@ final class FetchCursor {
     long earlyUntilNanos;
     /** Its part of the reply being put together. */
     @Nullable
-    FetchPartitionResult portion;
+    FetchPartitionResult result;
 
     PartitionWatches.@Nullable Watch watch;
 

@@ -26,16 +26,15 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     /** Each may return a whole batch beyond its share, so their number bounds the waste. One that may be large counts as several. */
     private static final int MAX_DISK_READS = 16;
 
-    private record Claim(FetchPartitionResult portion, Location.Here location) {
+    private record Claim(FetchPartitionResult result, Location.Here location) {
         /** An overdue one never gets into the line for memory, since its replies have other records to send. */
         boolean isUrgent() {
-            return portion.cursor.isOverdue()
-                    || location.journal().isReadUrgent(location.pieceId(), portion.readOffset);
+            return result.cursor.isOverdue() || location.journal().isReadUrgent(location.pieceId(), result.readOffset);
         }
     }
 
     /** @param batches null if the read failed */
-    record DiskRead(FetchPartitionResult portion, @Nullable List<CommittedBatch> batches) {}
+    record DiskRead(FetchPartitionResult result, @Nullable List<CommittedBatch> batches) {}
 
     private final Loop loop;
     private final ReplyMemory memory;
@@ -106,35 +105,34 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     }
 
     /** Takes what the engine has in memory, or else keeps the partition's place until {@link #readFromDisk} is done. */
-    void gather(FetchPartitionResult portion, Location.Here location) {
-        if (portion.isDeferred) {
+    void gather(FetchPartitionResult result, Location.Here location) {
+        if (result.isDeferred) {
             return;
         }
-        if (outOfMemory || !checkQuota(portion, location) || (roomFor(portion) <= 0 && sizeBytes > 0)) {
+        if (outOfMemory || !checkQuota(result, location) || (roomFor(result) <= 0 && sizeBytes > 0)) {
             leftSomeBehind = true;
         } else if (deferred.isEmpty()) {
-            if (!tryMemory(portion, location)) {
-                defer(new Claim(portion, location), true);
+            if (!tryMemory(result, location)) {
+                defer(new Claim(result, location), true);
             }
         } else {
-            defer(new Claim(portion, location), !location.journal().isFresh(location.pieceId(), portion.readOffset));
+            defer(new Claim(result, location), !location.journal().isFresh(location.pieceId(), result.readOffset));
         }
     }
 
     /** False if not even one batch may be gathered. */
-    private boolean checkQuota(FetchPartitionResult portion, Location.Here location) {
-        portion.quotaRoomBytes = allowance.readRoom(location.topic());
-        return portion.quotaRoomBytes != ConnectionAllowance.OVERDRAWN;
+    private boolean checkQuota(FetchPartitionResult result, Location.Here location) {
+        result.quotaRoomBytes = allowance.readRoom(location.topic());
+        return result.quotaRoomBytes != ConnectionAllowance.OVERDRAWN;
     }
 
-    private boolean tryMemory(FetchPartitionResult portion, Location.Here location) {
-        int room = roomFor(portion);
-        ByteBuffer fresh =
-                location.journal().readFresh(location.pieceId(), portion.readOffset, Math.max(room, 1), this);
+    private boolean tryMemory(FetchPartitionResult result, Location.Here location) {
+        int room = roomFor(result);
+        ByteBuffer fresh = location.journal().readFresh(location.pieceId(), result.readOffset, Math.max(room, 1), this);
         ByteBuf buffer = lent;
         lent = null;
         if (fresh != null && fresh.hasRemaining()) {
-            add(portion, location, Objects.requireNonNull(buffer).writerIndex(fresh.limit()), room);
+            add(result, location, Objects.requireNonNull(buffer).writerIndex(fresh.limit()), room);
             return true;
         }
         if (buffer != null) {
@@ -151,7 +149,7 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
             leftSomeBehind = true;
             return;
         }
-        claim.portion().isDeferred = true;
+        claim.result().isDeferred = true;
         deferred.add(claim);
         if (needsDisk) {
             backlogs.add(claim);
@@ -160,13 +158,13 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
 
     /** If so it keeps no place in the reply, and is looked at again when its records have come. */
     private boolean isWithTheBucket(Claim claim) {
-        if (!claim.location().journal().mayNeedBucket(claim.location().pieceId(), claim.portion().readOffset)) {
+        if (!claim.location().journal().mayNeedBucket(claim.location().pieceId(), claim.result().readOffset)) {
             return false;
         }
         bucketWaits = bucketWaits == null ? new BucketWaits(loop) : bucketWaits;
-        boolean isReady = bucketWaits.prepare(claim.portion(), claim.location(), Math.max(1, roomFor(claim.portion())));
+        boolean isReady = bucketWaits.prepare(claim.result(), claim.location(), Math.max(1, roomFor(claim.result())));
         // Records that are in hand don't wait for more of the same backlog.
-        leftSomeBehind |= claim.portion().records != null;
+        leftSomeBehind |= claim.result().records != null;
         return !isReady;
     }
 
@@ -191,11 +189,11 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
             readsCancelled = true;
             leftSomeBehind = true;
         }
-        backlogs.removeIf(backlog -> backlog.portion().error != Errors.NONE);
+        backlogs.removeIf(backlog -> backlog.result().error != Errors.NONE);
         int share = Math.max(1, room() / Math.max(1, backlogs.size()));
         DiskReads reads = new DiskReads();
         for (Claim backlog : backlogs) {
-            reads.add(backlog.portion(), backlog.location(), Math.clamp(roomFor(backlog.portion()), 1, share));
+            reads.add(backlog.result(), backlog.location(), Math.clamp(roomFor(backlog.result()), 1, share));
         }
         backlogs.clear();
         reservedBytes = reads.mostBytes();
@@ -213,28 +211,28 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
         deferred.clear();
         int next = 0;
         for (Claim claim : claims) {
-            FetchPartitionResult portion = claim.portion();
-            portion.isDeferred = false;
-            if (next < reads.size() && reads.get(next).portion() == portion) {
-                accept(portion, claim.location(), reads.get(next++).batches());
-            } else if (portion.error == Errors.NONE) {
-                gather(portion, claim.location());
+            FetchPartitionResult result = claim.result();
+            result.isDeferred = false;
+            if (next < reads.size() && reads.get(next).result() == result) {
+                accept(result, claim.location(), reads.get(next++).batches());
+            } else if (result.error == Errors.NONE) {
+                gather(result, claim.location());
             }
         }
         return reads.stream().anyMatch(read -> read.batches() == null);
     }
 
-    private void accept(FetchPartitionResult portion, Location.Here location, @Nullable List<CommittedBatch> batches) {
+    private void accept(FetchPartitionResult result, Location.Here location, @Nullable List<CommittedBatch> batches) {
         if (batches == null) {
             // Damage is being mended, or an earlier piece is out of reach. Clients retry, and keep their place.
-            portion.error = Errors.KAFKA_STORAGE_ERROR;
+            result.error = Errors.KAFKA_STORAGE_ERROR;
             anyReadFailed = true;
-            portion.discardRecords();
-        } else if (batches.isEmpty() || !checkQuota(portion, location)) {
+            result.discardRecords();
+        } else if (batches.isEmpty() || !checkQuota(result, location)) {
             // There was no room for them. Or they were trimmed meanwhile, and the client's next fetch is told so.
             leftSomeBehind = true;
         } else {
-            add(portion, location, join(batches, roomFor(portion)), roomFor(portion));
+            add(result, location, join(batches, roomFor(result)), roomFor(result));
         }
     }
 
@@ -251,8 +249,8 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
         return buffer;
     }
 
-    private void add(FetchPartitionResult portion, Location.Here location, ByteBuf batches, int room) {
-        portion.cutToVisible(batches);
+    private void add(FetchPartitionResult result, Location.Here location, ByteBuf batches, int room) {
+        result.cutToVisible(batches);
         int bytes = batches.readableBytes();
         boolean unaffordable = !memory.affords(sizeBytes + bytes);
         if (unaffordable || bytes == 0 || (bytes > room && sizeBytes > 0)) {
@@ -261,19 +259,19 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
             leftSomeBehind = true;
             return;
         }
-        portion.add(batches);
+        result.add(batches);
         allowance.oweForRead(location.topic(), bytes);
         sizeBytes += bytes;
         memory.add(bytes);
-        leftSomeBehind |= portion.readOffset < portion.visibleEnd() || room() <= 0;
+        leftSomeBehind |= result.readOffset < result.visibleEnd() || room() <= 0;
     }
 
     private int room() {
         return Math.min(clientLimitBytes, memory.allowance()) - sizeBytes;
     }
 
-    private int roomFor(FetchPartitionResult portion) {
-        return Math.min(Math.min(room(), portion.quotaRoomBytes), portion.cursor.maxBytes - portion.sizeBytes());
+    private int roomFor(FetchPartitionResult result) {
+        return Math.min(Math.min(room(), result.quotaRoomBytes), result.cursor.maxBytes - result.sizeBytes());
     }
 
     /** From here on the connection is charged for the reply. A read left waiting would keep the whole fetch in memory. */

@@ -12,7 +12,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.model.metadata.NodeInfo;
 
-/** Words a poll's portions as a Fetch response. */
+/** Words a poll's results as a Fetch response. */
 final class FetchReplies {
     private static final int FIRST_VERSION_WITH_STORAGE_ERROR = 6;
     private static final int FIRST_VERSION_WITH_HINTS = 16;
@@ -20,11 +20,11 @@ final class FetchReplies {
     private FetchReplies() {}
 
     static FetchResponseData of(
-            List<FetchPartitionResult> portions, int sessionId, short version, PartitionLocator directory) {
+            List<FetchPartitionResult> results, int sessionId, short version, PartitionLocator locator) {
         FetchResponseData response = new FetchResponseData().setSessionId(sessionId);
         PartitionRef previous = null;
-        for (FetchPartitionResult portion : portions) {
-            PartitionRef partition = portion.cursor.partition;
+        for (FetchPartitionResult result : results) {
+            PartitionRef partition = result.cursor.partition;
             if (previous == null || !previous.hasTopicOf(partition)) {
                 response.responses()
                         .add(new FetchableTopicResponse()
@@ -32,34 +32,34 @@ final class FetchReplies {
                                 .setTopicId(partition.topicId()));
             }
             previous = partition;
-            PartitionData data = describe(portion, version);
+            PartitionData data = describe(result, version);
             response.responses().getLast().partitions().add(data);
-            if (portion.divergence instanceof EpochEnd(int epoch, long offset)) {
+            if (result.divergence instanceof EpochEnd(int epoch, long offset)) {
                 data.divergingEpoch().setEpoch(epoch).setEndOffset(offset);
             }
-            if (portion.error != Errors.NONE && version >= FIRST_VERSION_WITH_HINTS) {
-                addHint(portion, data, response, directory);
+            if (result.error != Errors.NONE && version >= FIRST_VERSION_WITH_HINTS) {
+                addHint(result, data, response, locator);
             }
         }
         return response;
     }
 
-    private static PartitionData describe(FetchPartitionResult portion, short version) {
-        boolean tooOld = portion.error == Errors.KAFKA_STORAGE_ERROR && version < FIRST_VERSION_WITH_STORAGE_ERROR;
+    private static PartitionData describe(FetchPartitionResult result, short version) {
+        boolean tooOld = result.error == Errors.KAFKA_STORAGE_ERROR && version < FIRST_VERSION_WITH_STORAGE_ERROR;
         PartitionData data = new PartitionData()
-                .setPartitionIndex(portion.cursor.partition.index())
-                .setErrorCode((tooOld ? Errors.NOT_LEADER_OR_FOLLOWER : portion.error).code())
-                .setHighWatermark(portion.nextOffset)
-                .setLastStableOffset(portion.stableOffset)
-                .setLogStartOffset(portion.startOffset)
-                .setPreferredReadReplica(portion.referredTo)
-                .setRecords(portion.records == null ? MemoryRecords.EMPTY : portion.records);
-        return portion.transactions == null ? data : data.setAbortedTransactions(portion.transactions.aborted());
+                .setPartitionIndex(result.cursor.partition.index())
+                .setErrorCode((tooOld ? Errors.NOT_LEADER_OR_FOLLOWER : result.error).code())
+                .setHighWatermark(result.nextOffset)
+                .setLastStableOffset(result.stableOffset)
+                .setLogStartOffset(result.startOffset)
+                .setPreferredReadReplica(result.referredTo)
+                .setRecords(result.records == null ? MemoryRecords.EMPTY : result.records);
+        return result.transactions == null ? data : data.setAbortedTransactions(result.transactions.aborted());
     }
 
     private static void addHint(
-            FetchPartitionResult portion, PartitionData data, FetchResponseData response, PartitionLocator directory) {
-        PartitionLocator.LeaderHint hint = directory.hint(portion.cursor.partition, portion.error);
+            FetchPartitionResult result, PartitionData data, FetchResponseData response, PartitionLocator locator) {
+        PartitionLocator.LeaderHint hint = locator.hint(result.cursor.partition, result.error);
         if (hint == null) {
             return;
         }
@@ -69,8 +69,8 @@ final class FetchReplies {
             response.nodeEndpoints()
                     .add(new NodeEndpoint()
                             .setNodeId(leader.id())
-                            .setHost(directory.addressOf(leader).host())
-                            .setPort(directory.addressOf(leader).port())
+                            .setHost(locator.addressOf(leader).host())
+                            .setPort(locator.addressOf(leader).port())
                             .setRack(PartitionLocator.rackOf(leader)));
         }
     }

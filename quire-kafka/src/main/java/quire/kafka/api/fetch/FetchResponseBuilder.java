@@ -19,9 +19,9 @@ import quire.model.metadata.Route;
 final class FetchResponseBuilder {
 
     private static final Comparator<FetchPartitionResult> AS_LISTED =
-            Comparator.comparingInt(portion -> portion.cursor.listedAt);
+            Comparator.comparingInt(partitionResult -> partitionResult.cursor.listedAt);
 
-    final FetchRecordCollector harvest;
+    final FetchRecordCollector records;
     final FetchResults results;
 
     private final FetchSession session;
@@ -39,9 +39,9 @@ final class FetchResponseBuilder {
 
     /** @param full whether the reply must list every partition, rather than only those with news */
     FetchResponseBuilder(
-            FetchSession session, FetchRecordCollector harvest, long arrival, boolean full, boolean readsCommitted) {
+            FetchSession session, FetchRecordCollector records, long arrival, boolean full, boolean readsCommitted) {
         this.session = session;
-        this.harvest = harvest;
+        this.records = records;
         this.results = new FetchResults(session, readsCommitted);
         this.arrival = arrival;
         this.full = full;
@@ -68,11 +68,11 @@ final class FetchResponseBuilder {
     }
 
     private void examine(FetchCursor cursor) {
-        if (cursor.portion != null && cursor.portion.isRefused()) {
+        if (cursor.result != null && cursor.result.isRefused()) {
             return;
         }
         boolean isNear = session.replicas != null && session.replicas.isInThisNodesRack();
-        switch (session.directory.locate(cursor.partition, cursor.leaderEpoch, isNear)) {
+        switch (session.locator.locate(cursor.partition, cursor.leaderEpoch, isNear)) {
             case Location.Here here when here.isLed() -> examineAsLeader(cursor, here);
             case Location.Here here -> examineAsFollower(cursor, here);
             case Location.Elsewhere(Errors error)
@@ -88,7 +88,7 @@ final class FetchResponseBuilder {
      * partition passes between two of this node's journals.
      */
     private boolean waitsForArrival(FetchCursor cursor) {
-        Route route = session.directory.routeIfExpectedHere(cursor.partition, cursor.leaderEpoch);
+        Route route = session.locator.routeIfExpectedHere(cursor.partition, cursor.leaderEpoch);
         if (route == null) {
             cursor.earlyUntilNanos = 0;
             return false;
@@ -103,7 +103,7 @@ final class FetchResponseBuilder {
     /** A referral gives no offsets, so it needs no proof of leadership. A consumer that is out of range is told so here. */
     private void examineAsLeader(FetchCursor cursor, Location.Here here) {
         int follower = session.replicas != null
-                        && cursor.portion == null
+                        && cursor.result == null
                         && cursor.offset >= here.startOffset()
                         && cursor.offset <= here.nextOffset()
                 ? session.replicas.refer(here.route())
@@ -160,32 +160,32 @@ final class FetchResponseBuilder {
                 && start == cursor.toldStartOffset
                 && stable == cursor.toldStableOffset;
         boolean needsCheck = cursor.lastFetchedEpoch >= 0 && cursor.checkedInEpoch != here.epoch();
-        if (noNews && !full && cursor.portion == null && !needsCheck) {
+        if (noNews && !full && cursor.result == null && !needsCheck) {
             return;
         }
-        FetchPartitionResult portion = results.portionOf(cursor);
-        if (portion.source != null
-                && portion.source.topic().number() != here.topic().number()) {
+        FetchPartitionResult result = results.portionOf(cursor);
+        if (result.source != null
+                && result.source.topic().number() != here.topic().number()) {
             // The name has passed to another topic since this reply was begun.
-            results.fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+            results.fail(result, Errors.NOT_LEADER_OR_FOLLOWER);
             return;
         }
-        portion.source = here;
-        portion.startOffset = start;
-        portion.nextOffset = next;
-        portion.stableOffset = stable;
-        portion.isAtEnd = isAtEnd;
+        result.source = here;
+        result.startOffset = start;
+        result.nextOffset = next;
+        result.stableOffset = stable;
+        result.isAtEnd = isAtEnd;
         if (cursor.offset < start) {
             // Any that it has were gathered before the deletion, perhaps in a leadership that nobody will now confirm.
-            portion.discardRecords();
+            result.discardRecords();
         }
         if (needsCheck) {
-            checks = checks == null ? new DivergenceChecks(session.directory) : checks;
-            checks.add(portion, here);
-        } else if (cursor.offset < start || isBeyondEnd(portion.readOffset, here, next)) {
-            doubtful.add(portion);
-        } else if (portion.readOffset < portion.visibleEnd()) {
-            harvest.gather(portion, here);
+            checks = checks == null ? new DivergenceChecks(session.locator) : checks;
+            checks.add(result, here);
+        } else if (cursor.offset < start || isBeyondEnd(result.readOffset, here, next)) {
+            doubtful.add(result);
+        } else if (result.readOffset < result.visibleEnd()) {
+            records.gather(result, here);
         }
     }
 
@@ -193,7 +193,7 @@ final class FetchResponseBuilder {
     private boolean isBeyondEnd(long offset, Location.Here here, long end) {
         return offset > end
                 && here.journal().gaps(here.pieceId()).skipBack(offset) > end
-                && !session.directory.broker().cluster().mustJump(here.route());
+                && !session.locator.broker().cluster().mustJump(here.route());
     }
 
     /**
@@ -202,9 +202,9 @@ final class FetchResponseBuilder {
      */
     CompletableFuture<List<Location>> askAboutDoubts(Executor loop) {
         var questions = doubtful.stream()
-                .map(portion -> new PartitionLocator.Question(portion.cursor.partition, portion.cursor.leaderEpoch))
+                .map(result -> new PartitionLocator.Question(result.cursor.partition, result.cursor.leaderEpoch))
                 .toList();
-        return session.directory.confirming().locateForCertain(questions, loop);
+        return session.locator.confirming().locateForCertain(questions, loop);
     }
 
     void settleDoubts(List<Location> locations) {
@@ -214,19 +214,19 @@ final class FetchResponseBuilder {
         doubtful.clear();
     }
 
-    private void settle(FetchPartitionResult portion, Location location) {
+    private void settle(FetchPartitionResult result, Location location) {
         if (!(location instanceof Location.Here here)) {
-            results.fail(portion, location.error());
-        } else if (portion.cursor.offset < here.startOffset()
-                || isBeyondEnd(portion.cursor.offset, here, here.nextOffset())) {
+            results.fail(result, location.error());
+        } else if (result.cursor.offset < here.startOffset()
+                || isBeyondEnd(result.cursor.offset, here, here.nextOffset())) {
             results.fail(
-                    portion,
-                    session.directory.isStillHere(here) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER);
-        } else if (isBeyondEnd(portion.readOffset, here, here.nextOffset())) {
+                    result,
+                    session.locator.isStillHere(here) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER);
+        } else if (isBeyondEnd(result.readOffset, here, here.nextOffset())) {
             // What it has gathered is no longer there.
-            results.fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+            results.fail(result, Errors.NOT_LEADER_OR_FOLLOWER);
         } else {
-            session.enqueue(portion.cursor);
+            session.enqueue(result.cursor);
         }
     }
 
@@ -238,21 +238,21 @@ final class FetchResponseBuilder {
 
     void settleChecks(List<DivergenceChecks.Result> outcomes) {
         for (var result : outcomes) {
-            FetchPartitionResult portion = result.portion();
+            FetchPartitionResult partitionResult = result.partitionResult();
             if (result.error() != Errors.NONE) {
-                results.fail(portion, result.error());
+                results.fail(partitionResult, result.error());
             } else if (result.divergence() != null) {
-                portion.divergence = result.divergence();
+                partitionResult.divergence = result.divergence();
                 results.noteRefusal();
             } else {
-                portion.cursor.checkedInEpoch = result.leaderEpoch();
-                session.enqueue(portion.cursor);
+                partitionResult.cursor.checkedInEpoch = result.leaderEpoch();
+                session.enqueue(partitionResult.cursor);
             }
         }
     }
 
     /** Words the reply, which takes the records over, and readies the cursors for the next fetch. */
-    FetchResponseData finish(InFlightRequest exchange, int sessionId, boolean explainsDelays) {
+    FetchResponseData finish(InFlightRequest request, int sessionId, boolean explainsDelays) {
         results.refuseWhereAbortsAreUnknown();
         putOffEarlyCursors();
         if (explainsDelays) {
@@ -262,16 +262,16 @@ final class FetchResponseBuilder {
             results.referBackToLeaders();
         }
         if (results.servesAny()) {
-            exchange.noteServed();
+            request.noteServed();
         }
-        results.billReads(exchange.allowance());
-        exchange.allowance().chargeItems(full ? 0 : results.portions.size());
-        results.carryCursorsOver(harvest);
+        results.billReads(request.allowance());
+        request.allowance().chargeItems(full ? 0 : results.results.size());
+        results.carryCursorsOver(records);
         if (full) {
             // Some clients keep only the last of a topic's entries, so its partitions must stay together.
-            results.portions.sort(AS_LISTED);
+            results.results.sort(AS_LISTED);
         }
-        return FetchReplies.of(results.portions, sessionId, exchange.version(), session.directory);
+        return FetchReplies.of(results.results, sessionId, request.version(), session.locator);
     }
 
     /**
@@ -280,13 +280,13 @@ final class FetchResponseBuilder {
      * the client a pause. Otherwise it would seem to have nothing to read, so it is refused.
      */
     private void putOffEarlyCursors() {
-        boolean hasRecords = !early.isEmpty() && results.portions.stream().anyMatch(portion -> portion.records != null);
+        boolean hasRecords = !early.isEmpty() && results.results.stream().anyMatch(result -> result.records != null);
         for (FetchCursor cursor : early) {
             boolean isListedAsEmpty =
-                    cursor.portion == null ? full : cursor.portion.records == null && !cursor.portion.isRefused();
+                    cursor.result == null ? full : cursor.result.records == null && !cursor.result.isRefused();
             if (cursor.earlyUntilNanos != 0 && hasWaitedForEarlyCursors && isListedAsEmpty) {
                 results.fail(results.portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
-            } else if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
+            } else if (cursor.earlyUntilNanos != 0 && cursor.result == null) {
                 session.enqueue(cursor);
                 if (full && hasRecords) {
                     results.portionOf(cursor);
@@ -301,6 +301,6 @@ final class FetchResponseBuilder {
         if (checks != null) {
             checks.cancel();
         }
-        results.portions.forEach(portion -> portion.cursor.portion = null);
+        results.results.forEach(result -> result.cursor.result = null);
     }
 }

@@ -13,7 +13,7 @@ import quire.spi.LeadershipWait;
 
 /** The partitions that one reply lists so far, and the refusals and accounts that apply to all of them once they have been examined. */
 final class FetchResults {
-    final List<FetchPartitionResult> portions = new ArrayList<>(1);
+    final List<FetchPartitionResult> results = new ArrayList<>(1);
 
     private final FetchSession session;
     private final boolean readsCommitted;
@@ -36,16 +36,16 @@ final class FetchResults {
     /** See {@link PartitionLocator#hasStoodDownFrom}. */
     boolean mustSendClientAway() {
         return refusesAny
-                && portions.stream().anyMatch(portion -> session.directory.hasStoodDownFrom(portion.cursor.partition));
+                && results.stream().anyMatch(result -> session.locator.hasStoodDownFrom(result.cursor.partition));
     }
 
     boolean servesAny() {
-        return refusesAny ? portions.stream().anyMatch(portion -> !portion.isRefused()) : !portions.isEmpty();
+        return refusesAny ? results.stream().anyMatch(result -> !result.isRefused()) : !results.isEmpty();
     }
 
     /** Has the next look try again for the records that there was no memory for. */
     void queueCursorsAgain() {
-        portions.forEach(portion -> session.enqueue(portion.cursor));
+        results.forEach(result -> session.enqueue(result.cursor));
     }
 
     /**
@@ -53,39 +53,39 @@ final class FetchResults {
      * metadata is good is referred back instead. One that ignores this gets the error next time.
      */
     void referBackToLeaders() {
-        for (FetchPartitionResult portion : portions) {
-            FetchCursor cursor = portion.cursor;
-            if ((portion.error == Errors.NOT_LEADER_OR_FOLLOWER
-                            || portion.error == Errors.KAFKA_STORAGE_ERROR
-                            || portion.error == Errors.UNKNOWN_LEADER_EPOCH)
-                    && session.directory.hint(cursor.partition, Errors.NOT_LEADER_OR_FOLLOWER)
+        for (FetchPartitionResult result : results) {
+            FetchCursor cursor = result.cursor;
+            if ((result.error == Errors.NOT_LEADER_OR_FOLLOWER
+                            || result.error == Errors.KAFKA_STORAGE_ERROR
+                            || result.error == Errors.UNKNOWN_LEADER_EPOCH)
+                    && session.locator.hint(cursor.partition, Errors.NOT_LEADER_OR_FOLLOWER)
                             instanceof PartitionLocator.LeaderHint leader
-                    && leader.node().id() != session.directory.broker().nodeId()
+                    && leader.node().id() != session.locator.broker().nodeId()
                     && (cursor.leaderEpoch < 0 || cursor.leaderEpoch >= leader.epoch())) {
                 cursor.wasSentToLeader = !cursor.wasSentToLeader;
                 if (cursor.wasSentToLeader) {
-                    fail(portion, Errors.NONE);
-                    portion.referredTo = leader.node().id();
+                    fail(result, Errors.NONE);
+                    result.referredTo = leader.node().id();
                 }
             }
         }
     }
 
     FetchPartitionResult portionOf(FetchCursor cursor) {
-        if (cursor.portion == null) {
-            cursor.portion = new FetchPartitionResult(cursor, readsCommitted);
-            portions.add(cursor.portion);
+        if (cursor.result == null) {
+            cursor.result = new FetchPartitionResult(cursor, readsCommitted);
+            results.add(cursor.result);
         }
-        return cursor.portion;
+        return cursor.result;
     }
 
     /** Nothing may be examined after this. Returns null unless the reply must wait, which is rare. The wait never fails. */
     @Nullable
     CompletableFuture<?> findAborts() {
         CompletableFuture<?> all = null;
-        for (FetchPartitionResult portion : portions) {
-            if (portion.transactions != null && portion.source instanceof Location.Here here) {
-                var search = portion.transactions.findAborts(here, portion.readOffset);
+        for (FetchPartitionResult result : results) {
+            if (result.transactions != null && result.source instanceof Location.Here here) {
+                var search = result.transactions.findAborts(here, result.readOffset);
                 if (!search.isDone()) {
                     all = all == null ? search : WatchedFuture.allOf(all, search);
                 }
@@ -96,86 +96,86 @@ final class FetchResults {
 
     /** Clients retry, and keep their place. */
     void refuseWhereAbortsAreUnknown() {
-        for (FetchPartitionResult portion : portions) {
-            if (portion.transactions != null && !portion.transactions.areAbortsKnown()) {
-                fail(portion, Errors.KAFKA_STORAGE_ERROR);
+        for (FetchPartitionResult result : results) {
+            if (result.transactions != null && !result.transactions.areAbortsKnown()) {
+                fail(result, Errors.KAFKA_STORAGE_ERROR);
             }
         }
     }
 
     /** Nothing may be examined after this. Unless the wait is over at once, {@link #refuseUnconfirmed} comes when it is. */
     void requireLeaderships(LeadershipWait wait) {
-        for (FetchPartitionResult portion : portions) {
-            if (!portion.isRefused() && portion.source instanceof Location.Here here) {
+        for (FetchPartitionResult result : results) {
+            if (!result.isRefused() && result.source instanceof Location.Here here) {
                 wait.require(here.route().journal(), here.journal());
             }
         }
     }
 
     void refuseUnconfirmed(LeadershipWait wait) {
-        for (FetchPartitionResult portion : portions) {
-            if (!portion.isRefused()
-                    && portion.source instanceof Location.Here here
+        for (FetchPartitionResult result : results) {
+            if (!result.isRefused()
+                    && result.source instanceof Location.Here here
                     && wait.isInDoubt(here.route().journal(), here.journal())) {
-                fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+                fail(result, Errors.NOT_LEADER_OR_FOLLOWER);
             }
         }
     }
 
-    void fail(FetchPartitionResult portion, Errors error) {
-        portion.error = error;
-        portion.discardRecords();
-        portion.startOffset = -1;
-        portion.nextOffset = -1;
-        portion.stableOffset = -1;
+    void fail(FetchPartitionResult result, Errors error) {
+        result.error = error;
+        result.discardRecords();
+        result.startOffset = -1;
+        result.nextOffset = -1;
+        result.stableOffset = -1;
         refusesAny = true;
     }
 
     /** Whatever has kept a partition's messages out, a reply without any records would say that it has none. Clients retry. */
     void refuseWhatWouldSeemEmpty() {
-        if (portions.stream().anyMatch(portion -> portion.records != null)) {
+        if (results.stream().anyMatch(result -> result.records != null)) {
             return;
         }
-        for (FetchPartitionResult portion : portions) {
-            if (portion.isOwedRecords()) {
-                boolean isMoving = portion.cursor.earlyUntilNanos != 0;
-                fail(portion, isMoving ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.KAFKA_STORAGE_ERROR);
+        for (FetchPartitionResult result : results) {
+            if (result.isOwedRecords()) {
+                boolean isMoving = result.cursor.earlyUntilNanos != 0;
+                fail(result, isMoving ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.KAFKA_STORAGE_ERROR);
             }
         }
     }
 
     void billReads(ConnectionAllowance allowance) {
-        for (FetchPartitionResult portion : portions) {
-            if (portion.records != null && portion.source != null) {
-                allowance.billRead(portion.source.topic(), portion.records.sizeInBytes());
+        for (FetchPartitionResult result : results) {
+            if (result.records != null && result.source != null) {
+                allowance.billRead(result.source.topic(), result.records.sizeInBytes());
             }
         }
     }
 
     /** Whatever was not quietly at its end is looked at again next time, starting with those that were passed over. */
-    void carryCursorsOver(FetchRecordCollector harvest) {
-        for (FetchPartitionResult portion : portions) {
-            FetchCursor cursor = portion.cursor;
-            cursor.wasSentToLeader &= portion.isRefused();
-            cursor.toldStartOffset = portion.startOffset;
-            cursor.toldNextOffset = portion.nextOffset;
-            cursor.toldStableOffset = portion.stableOffset;
-            if (portion.records == null && !portion.isRefused() && !portion.isAtEnd) {
-                cursor.timesPassedOver += harvest.isStarved() ? 0 : 1;
+    void carryCursorsOver(FetchRecordCollector records) {
+        for (FetchPartitionResult result : results) {
+            FetchCursor cursor = result.cursor;
+            cursor.wasSentToLeader &= result.isRefused();
+            cursor.toldStartOffset = result.startOffset;
+            cursor.toldNextOffset = result.nextOffset;
+            cursor.toldStableOffset = result.stableOffset;
+            if (result.records == null && !result.isRefused() && !result.isAtEnd) {
+                cursor.timesPassedOver += records.isStarved() ? 0 : 1;
                 session.enqueue(cursor);
             } else {
                 cursor.timesPassedOver = 0;
             }
         }
-        for (FetchPartitionResult portion : portions) {
-            if (portion.records != null || portion.isRefused()) {
-                session.enqueue(portion.cursor);
+        for (FetchPartitionResult result : results) {
+            if (result.records != null || result.isRefused()) {
+                session.enqueue(result.cursor);
             }
         }
     }
 
     /** For a reply that won't be sent. */
     void discardRecords() {
-        portions.forEach(FetchPartitionResult::discardRecords);
+        results.forEach(FetchPartitionResult::discardRecords);
     }
 }

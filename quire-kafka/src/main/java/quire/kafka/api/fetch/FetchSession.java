@@ -34,7 +34,7 @@ final class FetchSession implements Endpoint {
 
     private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
-    final PartitionLocator directory;
+    final PartitionLocator locator;
     final PartitionWatches watches;
     final EmptyReply emptyReply;
     private final CursorAllowance allowance;
@@ -56,51 +56,50 @@ final class FetchSession implements Endpoint {
     @Nullable
     ReplicaChoice replicas;
 
-    FetchSession(
-            PartitionLocator directory, PartitionWatches watches, EmptyReply emptyReply, CursorAllowance allowance) {
-        this.directory = directory;
+    FetchSession(PartitionLocator locator, PartitionWatches watches, EmptyReply emptyReply, CursorAllowance allowance) {
+        this.locator = locator;
         this.watches = watches;
         this.emptyReply = emptyReply;
         this.allowance = allowance;
     }
 
     @Override
-    public void serve(InFlightRequest exchange, ByteBuffer body) {
-        FetchRequestData request = exchange.parse(new FetchRequestData(), body);
+    public void serve(InFlightRequest inFlight, ByteBuffer body) {
+        FetchRequestData request = inFlight.parse(new FetchRequestData(), body);
         int listed = checkAndCountPartitions(request);
-        exchange.releaseRequest();
+        inFlight.releaseRequest();
         int epoch = request.sessionEpoch();
         boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
-        boolean hasTopicIds = exchange.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+        boolean hasTopicIds = inFlight.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
         Errors refusal = full ? Errors.NONE : checkContinuation(request, hasTopicIds);
         if (refusal != Errors.NONE) {
-            exchange.reply(new FetchResponseData().setErrorCode(refusal.code()));
+            inFlight.reply(new FetchResponseData().setErrorCode(refusal.code()));
             return;
         }
         if (!full) {
             update(request);
         } else if (!tryRestart(request, listed - cursors.size())) {
             // Old versions have no error for a whole fetch, and every client waits a little before it reconnects.
-            exchange.finishWithoutReply();
-            exchange.dismissClient();
+            inFlight.finishWithoutReply();
+            inFlight.dismissClient();
             return;
         }
-        noteRack(request.rackId(), exchange);
+        noteRack(request.rackId(), inFlight);
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
         usesTopicIds = hasTopicIds;
         boolean affordable =
-                settleBorrowing() && (cursors.size() <= FREE_CURSORS || cursors.size() <= exchange.maxItemsOnLoop());
+                settleBorrowing() && (cursors.size() <= FREE_CURSORS || cursors.size() <= inFlight.maxItemsOnLoop());
         if (!affordable && !full) {
             clear();
-            exchange.reply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+            inFlight.reply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
             return;
         }
         if (!affordable) {
             id = FetchMetadata.INVALID_SESSION_ID;
             startAnywhereIfDue();
         }
-        poll = new DelayedFetch(this, exchange, request, id, full, affordable);
-        takeOnDebts(exchange.allowance(), request);
+        poll = new DelayedFetch(this, inFlight, request, id, full, affordable);
+        takeOnDebts(inFlight.allowance(), request);
         poll.start();
         if (expectsNewPartition) {
             expectsNewPartition = false;
@@ -108,14 +107,14 @@ final class FetchSession implements Endpoint {
         }
     }
 
-    private void noteRack(String rack, InFlightRequest exchange) {
+    private void noteRack(String rack, InFlightRequest request) {
         if (replicas == null || !replicas.rack.equals(rack)) {
             boolean isKnown = !rack.isEmpty()
-                    && directory.topology().nodes().values().stream()
+                    && locator.topology().nodes().values().stream()
                             .anyMatch(node -> node.rack().equals(rack));
             replicas = isKnown
                     ? new ReplicaChoice(
-                            rack, ConsumerProfile.leavesADeadFollower(exchange), directory.broker(), System::nanoTime)
+                            rack, ConsumerProfile.leavesADeadFollower(request), locator.broker(), System::nanoTime)
                     : null;
         }
     }
@@ -123,7 +122,7 @@ final class FetchSession implements Endpoint {
     private void takeOnDebts(ConnectionAllowance payer, FetchRequestData request) {
         if (payer.followsTopics()) {
             for (var topic : request.topics()) {
-                payer.takeOnDebt(ApiKeys.FETCH, directory.topic(topic.topic(), topic.topicId()));
+                payer.takeOnDebt(ApiKeys.FETCH, locator.topic(topic.topic(), topic.topicId()));
             }
         }
     }
@@ -249,7 +248,7 @@ final class FetchSession implements Endpoint {
     }
 
     private @Nullable String tenant() {
-        return directory.caller().tenant();
+        return locator.caller().tenant();
     }
 
     void enqueue(FetchCursor cursor) {
@@ -279,7 +278,7 @@ final class FetchSession implements Endpoint {
     /** Even a partition that has no news is refused then, and what has been gathered from it is dropped. */
     @SuppressWarnings("ReferenceEquality")
     private void queueAllIfRightsChanged() {
-        LoginRights current = directory.caller().rights();
+        LoginRights current = locator.caller().rights();
         if (current != rights) {
             rights = current;
             cursors.values().forEach(this::enqueue);
@@ -294,11 +293,11 @@ final class FetchSession implements Endpoint {
         }
     }
 
-    void pollEnded(InFlightRequest exchange, boolean keepCursors) {
+    void pollEnded(InFlightRequest request, boolean keepCursors) {
         poll = null;
         if (!keepCursors) {
             // Its next fetch waits in its socket, where it takes none of the node's memory.
-            exchange.pauseItsKind(allowance.reserveRelisting(cursors.size(), System.nanoTime()));
+            request.pauseItsKind(allowance.reserveRelisting(cursors.size(), System.nanoTime()));
             clear();
         }
     }

@@ -7,7 +7,7 @@
  * loop, except the entry points marked for the engine's thread.
  *
  * <p>Each request is a {@code Poll}, which decides when to answer. Its {@code Draft} decides what to say of each
- * partition, and its {@code Harvest} gathers the records. Partitions are served in the order of the session's queue, to whose
+ * partition, and its {@code FetchRecordCollector} gathers the records. Partitions are served in the order of the session's queue, to whose
  * front come those that were passed over. Last, a {@code LeadershipWait} shows that this node hadn't been deposed.
  */
 package quire.kafka.api.fetch;

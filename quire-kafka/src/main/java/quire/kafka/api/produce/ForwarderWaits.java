@@ -41,7 +41,7 @@ final class ForwarderWaits {
 
     private record LastWrite(int leaderEpoch, long nanos) {}
 
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final ForwardedWrites forwarded;
 
     /** By partition, of those that other nodes may be forwarding. */
@@ -51,8 +51,8 @@ final class ForwarderWaits {
     private long waitedNanos;
     private long lastEndNanos = spellStartNanos;
 
-    ForwarderWaits(PartitionLocator directory, ForwardedWrites forwarded) {
-        this.directory = directory;
+    ForwarderWaits(PartitionLocator locator, ForwardedWrites forwarded) {
+        this.locator = locator;
         this.forwarded = forwarded;
     }
 
@@ -61,7 +61,7 @@ final class ForwarderWaits {
     CompletableFuture<Void> beforeAppending(List<PartitionWrite> writes, Executor loop) {
         List<Source> sources = new ArrayList<>(0);
         for (PartitionWrite write : writes) {
-            if (write.mayBeForwarded() && directory.topicWith(write.partition) instanceof Topic topic) {
+            if (write.mayBeForwarded() && locator.topicWith(write.partition) instanceof Topic topic) {
                 takeNodesToAwait(topic, write.partition.index())
                         .forEach(node -> sources.add(new Source(node, topic.number())));
             }
@@ -71,20 +71,20 @@ final class ForwarderWaits {
 
     /** Each partition gives them once in an epoch, also if this node is to forward the write in its turn. */
     private List<Integer> takeNodesToAwait(Topic topic, int partition) {
-        Route route = directory.catalog().routeOf(topic, partition);
+        Route route = locator.catalog().routeOf(topic, partition);
         List<Integer> forwarders = forwarded.forwardersOf(topic.number());
-        if (forwarders.isEmpty() && !directory.arrivals().hasJustArrived(route)) {
+        if (forwarders.isEmpty() && !locator.arrivals().hasJustArrived(route)) {
             return List.of();
         }
         var now = new LastWrite(
-                route.clientEpoch(directory.topology().journal(route.journal()).epoch()), System.nanoTime());
+                route.clientEpoch(locator.topology().journal(route.journal()).epoch()), System.nanoTime());
         LastWrite last = lastWrites.putLast(route.partitionId(), now);
         if (lastWrites.size() > MAX_AWAITED_PARTITIONS) {
             lastWrites.pollFirstEntry();
         }
         return last != null && (last.leaderEpoch() == now.leaderEpoch() || now.nanos() - last.nanos() < STAYED_NANOS)
                 ? List.of()
-                : Stream.concat(forwarders.stream(), directory.arrivals().oldLeadersOf(route).stream())
+                : Stream.concat(forwarders.stream(), locator.arrivals().oldLeadersOf(route).stream())
                         .toList();
     }
 
@@ -115,7 +115,7 @@ final class ForwarderWaits {
 
     private CompletableFuture<Void> whenAnswered(Set<Source> sources) {
         return WatchedFuture.allOf(sources.stream()
-                .map(source -> directory.arrivals().whenNodesHaveAnswered(List.of(source.node()), source.topic()))
+                .map(source -> locator.arrivals().whenNodesHaveAnswered(List.of(source.node()), source.topic()))
                 .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -20,9 +20,9 @@ final class OriginalAppendTime {
      * Reads the original, which is no larger than the repeat was. The answer goes without its time if it has been deleted
      * or can't be read soon.
      */
-    static void lookUp(PartitionLocator directory, PartitionWrite write, Topic topic, long offset, Runnable then) {
+    static void lookUp(PartitionLocator locator, PartitionWrite write, Topic topic, long offset, Runnable then) {
         CompletableFuture<List<CommittedBatch>> read =
-                directory.locate(write.partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here
+                locator.locate(write.partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here
                                 && here.topic().number() == topic.number()
                         ? here.journal().readForWrite(topic, here.route(), offset, 1)
                         : WatchedFuture.completedFuture(List.of());

@@ -243,12 +243,12 @@ final class PartitionWrite implements Consumer<AppendResult> {
     }
 
     /** Puts the error in the reply and, where that would help, the leader to try instead. */
-    void explainFailure(ProduceResponseData response, short version, PartitionLocator directory) {
+    void explainFailure(ProduceResponseData response, short version, PartitionLocator locator) {
         if (error == Errors.INVALID_TXN_STATE && version >= FIRST_VERSION_WITH_ABORTABLE) {
             error = Errors.TRANSACTION_ABORTABLE;
         }
         answer.setErrorCode(error.code());
-        PartitionLocator.LeaderHint hint = directory.hint(partition, error);
+        PartitionLocator.LeaderHint hint = locator.hint(partition, error);
         if (hint == null || version < FIRST_VERSION_WITH_HINTS) {
             return;
         }
@@ -258,8 +258,8 @@ final class PartitionWrite implements Consumer<AppendResult> {
             response.nodeEndpoints()
                     .add(new NodeEndpoint()
                             .setNodeId(leader.id())
-                            .setHost(directory.addressOf(leader).host())
-                            .setPort(directory.addressOf(leader).port())
+                            .setHost(locator.addressOf(leader).host())
+                            .setPort(locator.addressOf(leader).port())
                             .setRack(PartitionLocator.rackOf(leader)));
         }
     }

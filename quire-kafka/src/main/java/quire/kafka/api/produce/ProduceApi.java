@@ -27,20 +27,20 @@ public final class ProduceApi implements Endpoint {
     /** librdkafka sends a request for each partition, and all of them should share a commit. */
     private static final int MAX_UNANSWERED = 4096;
 
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final ProducerSession session;
 
-    private ProduceApi(PartitionLocator directory, Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
-        this.directory = directory;
-        session = new ProducerSession(room, gated, forwarded, directory);
+    private ProduceApi(PartitionLocator locator, Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
+        this.locator = locator;
+        session = new ProducerSession(room, gated, forwarded, locator);
     }
 
-    public static ApiSpec spec(PartitionLocator directory) {
+    public static ApiSpec spec(PartitionLocator locator) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
         var gated = new GatedWriters();
-        directory.broker().answerWith(OldLeaders.KIND, gated::answer);
-        var forwarded = new ForwardedWrites(directory.broker());
-        directory.broker().answerWith(ForwardedWrites.KIND, forwarded::answer);
+        locator.broker().answerWith(OldLeaders.KIND, gated::answer);
+        var forwarded = new ForwardedWrites(locator.broker());
+        locator.broker().answerWith(ForwardedWrites.KIND, forwarded::answer);
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")
@@ -48,20 +48,20 @@ public final class ProduceApi implements Endpoint {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
                 (_, caller) -> new ProduceApi(
-                        directory.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated, forwarded));
+                        locator.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated, forwarded));
     }
 
     @Override
-    public void serve(InFlightRequest exchange, ByteBuffer body) {
-        if (exchange.isAbandoned()) {
+    public void serve(InFlightRequest request, ByteBuffer body) {
+        if (request.isAbandoned()) {
             // What a client left behind may be its first write, and then nothing has told this endpoint.
             closed();
         }
         try {
-            prepare(exchange, body).start();
+            prepare(request, body).start();
         } catch (ExcessiveRequestException _) {
             prepareBesideLoop(
-                    exchange, ByteBuffer.allocate(body.remaining()).put(body).flip());
+                    request, ByteBuffer.allocate(body.remaining()).put(body).flip());
         }
     }
 
@@ -70,25 +70,25 @@ public final class ProduceApi implements Endpoint {
         session.close();
     }
 
-    private ProduceCall prepare(InFlightRequest exchange, ByteBuffer body) {
-        return new ProduceCall(exchange, exchange.parse(new ProduceRequestData(), body), directory, session);
+    private ProduceCall prepare(InFlightRequest request, ByteBuffer body) {
+        return new ProduceCall(request, request.parse(new ProduceRequestData(), body), locator, session);
     }
 
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */
-    private void prepareBesideLoop(InFlightRequest exchange, ByteBuffer body) {
-        exchange.holdOthersBack();
-        WatchedFuture.supplyAsync(() -> prepare(exchange, body), exchange::inspect)
+    private void prepareBesideLoop(InFlightRequest request, ByteBuffer body) {
+        request.holdOthersBack();
+        WatchedFuture.supplyAsync(() -> prepare(request, body), request::inspect)
                 .whenCompleteAsync(
                         (call, failure) -> {
-                            exchange.letOthersStart();
+                            request.letOthersStart();
                             if (failure == null) {
                                 call.start();
                             } else if (failure.getCause() instanceof ExcessiveRequestException excess) {
-                                exchange.refuse(body, excess);
+                                request.refuse(body, excess);
                             } else {
-                                exchange.giveUp(failure.toString());
+                                request.giveUp(failure.toString());
                             }
                         },
-                        exchange.loop());
+                        request.loop());
     }
 }

@@ -38,8 +38,8 @@ import quire.model.metadata.Versions;
 final class ProduceCall {
     private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
-    private final InFlightRequest exchange;
-    private final PartitionLocator directory;
+    private final InFlightRequest inFlight;
+    private final PartitionLocator locator;
     private final ProducerSession session;
     private final boolean wantsReply;
     private final int timeoutMillis;
@@ -54,17 +54,17 @@ final class ProduceCall {
 
     /** Copies the batches out of the request, whose buffer is about to be reused. */
     ProduceCall(
-            InFlightRequest exchange, ProduceRequestData request, PartitionLocator directory, ProducerSession session) {
-        this.exchange = exchange;
-        this.directory = directory;
+            InFlightRequest inFlight, ProduceRequestData request, PartitionLocator locator, ProducerSession session) {
+        this.inFlight = inFlight;
+        this.locator = locator;
         this.session = session;
         wantsReply = request.acks() != 0;
         // A producer that reads no replies would never learn that it has been refused.
         timeoutMillis = wantsReply ? request.timeoutMs() : Integer.MAX_VALUE;
         transaction = request.transactionalId() instanceof String id
                 ? new RetryContext.Transaction(
-                        directory.caller().namespace().toFull(id),
-                        exchange.version() >= FIRST_VERSION_THAT_ADDS_PARTITIONS)
+                        locator.caller().namespace().toFull(id),
+                        inFlight.version() >= FIRST_VERSION_THAT_ADDS_PARTITIONS)
                 : null;
         for (var topic : request.topicData()) {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -77,23 +77,23 @@ final class ProduceCall {
                 if (request.acks() < -1 || request.acks() > 1) {
                     write.refuse(Errors.INVALID_REQUIRED_ACKS, null);
                 } else {
-                    write.copyBatch(data.records(), exchange.version());
+                    write.copyBatch(data.records(), inFlight.version());
                 }
                 if (write.batch instanceof BatchBytes batch) {
-                    write.client = ClientProfile.ofProducer(exchange, request.timeoutMs(), batch);
+                    write.client = ClientProfile.ofProducer(inFlight, request.timeoutMs(), batch);
                 }
             }
         }
-        checks = new BatchChecks(writes, exchange.allowance(), wantsReply);
+        checks = new BatchChecks(writes, inFlight.allowance(), wantsReply);
     }
 
     void start() {
         writes.forEach(write -> write.noteArrival(session.resends));
         session.started();
         if (!wantsReply) {
-            exchange.outliveClient();
+            inFlight.outliveClient();
         }
-        if (exchange.wasLeftUnread()) {
+        if (inFlight.wasLeftUnread()) {
             unlessGivenUp(this::validate);
         } else {
             validate();
@@ -104,7 +104,7 @@ final class ProduceCall {
     private void unlessGivenUp(Runnable next) {
         if (wantsReply) {
             holdOthersBack();
-            exchange.ifClientStillWaits(next);
+            inFlight.ifClientStillWaits(next);
         } else {
             next.run();
         }
@@ -116,26 +116,26 @@ final class ProduceCall {
             return;
         }
         holdOthersBack();
-        exchange.inspect(this::validateBesideLoop);
+        inFlight.inspect(this::validateBesideLoop);
     }
 
     private void validateBesideLoop() {
-        if (exchange.isGivenUp()) {
-            exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
+        if (inFlight.isGivenUp()) {
+            inFlight.loop().execute(() -> inFlight.giveUp("it left before its batches were checked"));
         } else if (checks.takeTurn(System.nanoTime())) {
-            exchange.loop().execute(exchange.guarded(this::awaitDebts));
+            inFlight.loop().execute(inFlight.guarded(this::awaitDebts));
         } else {
-            exchange.inspect(this::validateBesideLoop);
+            inFlight.inspect(this::validateBesideLoop);
         }
     }
 
     /** It waits rather than be refused, since the requests behind it would overtake its retry. */
     private void awaitDebts() {
         boolean mustWait = false;
-        if (exchange.allowance().followsTopics()) {
+        if (inFlight.allowance().followsTopics()) {
             for (var topic : response.responses()) {
-                mustWait |= exchange.allowance()
-                        .takeOnDebt(ApiKeys.PRODUCE, directory.topic(topic.name(), topic.topicId()));
+                mustWait |=
+                        inFlight.allowance().takeOnDebt(ApiKeys.PRODUCE, locator.topic(topic.name(), topic.topicId()));
             }
         }
         if (!mustWait) {
@@ -145,9 +145,9 @@ final class ProduceCall {
         holdOthersBack();
         boolean isIdempotent =
                 writes.stream().anyMatch(write -> write.batch instanceof BatchBytes batch && batch.producerId() >= 0);
-        exchange.afterDebt(timeoutMillis, isIdempotent, () -> {
-            if (exchange.isGivenUp()) {
-                exchange.giveUp("it left while its tenant was over its quota");
+        inFlight.afterDebt(timeoutMillis, isIdempotent, () -> {
+            if (inFlight.isGivenUp()) {
+                inFlight.giveUp("it left while its tenant was over its quota");
             } else {
                 unlessGivenUp(this::locate);
             }
@@ -156,13 +156,13 @@ final class ProduceCall {
 
     /** A client may have heard from a quicker node that this one has replaced a dead leader. */
     private void locate() {
-        var verdict = directory.verdictOnLeadersOf(
-                () -> writes.stream().flatMapToInt(write -> directory.journalOf(write.partition)));
+        var verdict = locator.verdictOnLeadersOf(
+                () -> writes.stream().flatMapToInt(write -> locator.journalOf(write.partition)));
         if (verdict == null) {
             locateNow();
         } else {
             holdOthersBack();
-            exchange.giveUpIfFails(verdict.thenRunAsync(this::locateNow, exchange.loop()));
+            inFlight.giveUpIfFails(verdict.thenRunAsync(this::locateNow, inFlight.loop()));
         }
     }
 
@@ -172,9 +172,9 @@ final class ProduceCall {
 
     /** @param synced null if no sync has been tried */
     private void appendAll(@Nullable Boolean synced) {
-        if (session.awaitForwarders(writes, exchange) instanceof CompletableFuture<Void> forwarded) {
+        if (session.awaitForwarders(writes, inFlight) instanceof CompletableFuture<Void> forwarded) {
             holdOthersBack();
-            exchange.giveUpIfFails(forwarded.thenRun(() -> appendAll(synced)));
+            inFlight.giveUpIfFails(forwarded.thenRun(() -> appendAll(synced)));
             return;
         }
         for (PartitionWrite write : writes) {
@@ -183,7 +183,7 @@ final class ProduceCall {
             }
         }
         if (holdingOthers) {
-            exchange.letOthersStart();
+            inFlight.letOthersStart();
         }
         if (unfinished.decrementAndGet() == 0) {
             answer();
@@ -192,19 +192,19 @@ final class ProduceCall {
 
     /** Returns false if it has begun something, at whose end {@link #appendAll} goes on from this write. */
     private boolean tryAppend(PartitionWrite write, BatchBytes batch, @Nullable Boolean synced) {
-        switch (directory.locate(write.partition, PartitionLocator.NO_EPOCH)) {
+        switch (locator.locate(write.partition, PartitionLocator.NO_EPOCH)) {
             case Location.Here here -> {
                 return tryAppend(write, batch, here.topic(), synced);
             }
             case Location.Elsewhere(Errors error) -> {
                 // A client that follows a hint is often here before the new epoch has committed. The engine holds
                 // its write, since a refusal that names no newer leader would cost it a whole retry backoff.
-                if (directory.topicIfWritesWait(write.partition) instanceof Topic topic) {
+                if (locator.topicIfWritesWait(write.partition) instanceof Topic topic) {
                     return tryAppend(write, batch, topic, synced);
                 }
                 if (write.mayBeForwarded()
-                        && directory.topicWith(write.partition) instanceof Topic topic
-                        && session.forwarder(directory.broker(), exchange)
+                        && locator.topicWith(write.partition) instanceof Topic topic
+                        && session.forwarder(locator.broker(), inFlight)
                                 .canSettle(topic, write.forForwarding(topic, batch))) {
                     return tryAppend(write, batch, topic, synced);
                 }
@@ -234,9 +234,9 @@ final class ProduceCall {
             write.refuse(objection);
         } else if (rules.codec() instanceof CompressionType codec && !BatchRewriter.hasCodec(batch.array(), codec)) {
             holdOthersBack();
-            exchange.inspect(() -> {
-                exchange.allowance().chargeInflation(write.recompress(batch.array(), codec, rules), batch.length());
-                exchange.loop().execute(exchange.guarded(() -> appendAll(synced)));
+            inFlight.inspect(() -> {
+                inFlight.allowance().chargeInflation(write.recompress(batch.array(), codec, rules), batch.length());
+                inFlight.loop().execute(inFlight.guarded(() -> appendAll(synced)));
             });
             return false;
         } else {
@@ -247,18 +247,18 @@ final class ProduceCall {
 
     private boolean mayUseTransactionalId() {
         return transaction != null
-                && directory.caller().may(AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, transaction.id());
+                && locator.caller().may(AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, transaction.id());
     }
 
     private void awaitSync() {
         holdOthersBack();
-        exchange.giveUpIfFails(directory.sync().thenAcceptAsync(this::appendAll, exchange.loop()));
+        inFlight.giveUpIfFails(locator.sync().thenAcceptAsync(this::appendAll, inFlight.loop()));
     }
 
     private void append(PartitionWrite write, BatchBytes batch, Topic topic, BatchRules rules) {
         if (InternalTopics.contains(topic.name())) {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
-        } else if (!directory.caller().isUnrestricted() && isProducerIdInvented(batch)) {
+        } else if (!locator.caller().isUnrestricted() && isProducerIdInvented(batch)) {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
         } else if (mayHaveOvertaken(topic, write, batch)) {
             // Like the old leader's refusal, and unlike most, this one doesn't use up any of librdkafka's retries.
@@ -268,10 +268,10 @@ final class ProduceCall {
             if (rules.hasAppendTime()) {
                 write.stampAppendTime(batch.array());
             }
-            exchange.noteServed();
-            exchange.allowance().chargeWrite(topic, batch.length());
+            inFlight.noteServed();
+            inFlight.allowance().chargeWrite(topic, batch.length());
             if (wantsReply && batch.producerId() >= 0) {
-                exchange.spareConnection();
+                inFlight.spareConnection();
             }
             boolean mayBeForwarded = write.mayBeForwarded();
             write.batch = null;
@@ -281,16 +281,16 @@ final class ProduceCall {
                     wentBackInEpoch(write),
                     write.retryStyle(writes.size() == 1),
                     timeoutMillis,
-                    session.connectionFor(exchange, write.client),
+                    session.connectionFor(inFlight, write.client),
                     wantsReply,
                     transaction,
                     false);
             if (mayBeForwarded) {
-                session.noteForwardableWrite(exchange, topic.number(), wantsReply);
-                session.forwarder(directory.broker(), exchange)
+                session.noteForwardableWrite(inFlight, topic.number(), wantsReply);
+                session.forwarder(locator.broker(), inFlight)
                         .produce(topic, write.forForwarding(topic, batch), retry, write);
             } else {
-                directory.broker().produce(topic, write.partition.index(), batch, retry, write);
+                locator.broker().produce(topic, write.partition.index(), batch, retry, write);
             }
         }
     }
@@ -308,27 +308,27 @@ final class ProduceCall {
      * its neighbours' sequence checks. The refusal is retriable, since this node may just not have heard of the id yet.
      */
     private boolean isProducerIdInvented(BatchBytes batch) {
-        return batch.producerId() >= directory.broker().cluster().nextProducerId();
+        return batch.producerId() >= locator.broker().cluster().nextProducerId();
     }
 
     private boolean mayHaveOvertaken(Topic topic, PartitionWrite write, BatchBytes batch) {
         if (!wantsReply || batch.producerId() >= 0 || !write.client.rewindsAfterRefusal()) {
             return false;
         }
-        return !session.gateAdmits(exchange, topic, write.partition.index(), batch);
+        return !session.gateAdmits(inFlight, topic, write.partition.index(), batch);
     }
 
     private void holdOthersBack() {
         holdingOthers = true;
-        exchange.holdOthersBack();
+        inFlight.holdOthersBack();
     }
 
     /** On the engine's thread. */
     void chargeSearch(Topic topic, long bytes) {
         // Or a loop that is still making its appends could answer first, and tell of no debt.
         unfinished.incrementAndGet();
-        exchange.loop().execute(() -> {
-            exchange.allowance().chargeDuplicateSearch(topic, bytes);
+        inFlight.loop().execute(() -> {
+            inFlight.allowance().chargeDuplicateSearch(topic, bytes);
             appendEnded();
         });
     }
@@ -336,13 +336,13 @@ final class ProduceCall {
     /** On the engine's thread. */
     void lookUpAppendTime(PartitionWrite write, Topic topic, long offset) {
         unfinished.incrementAndGet();
-        exchange.loop().execute(() -> OriginalAppendTime.lookUp(directory, write, topic, offset, this::appendEnded));
+        inFlight.loop().execute(() -> OriginalAppendTime.lookUp(locator, write, topic, offset, this::appendEnded));
     }
 
     /** On any thread. */
     void appendEnded() {
         if (unfinished.decrementAndGet() == 0) {
-            exchange.loop().execute(exchange.guarded(this::answer));
+            inFlight.loop().execute(inFlight.guarded(this::answer));
         }
     }
 
@@ -351,25 +351,25 @@ final class ProduceCall {
         for (PartitionWrite write : writes) {
             write.noteAnswer();
             if (write.failed()) {
-                write.explainFailure(response, exchange.version(), directory);
+                write.explainFailure(response, inFlight.version(), locator);
                 // A close is the only way to make a producer that reads no replies look for the leader again.
-                sendsAway |= write.wasMisdirected() && (!wantsReply || directory.hasStoodDownFrom(write.partition));
+                sendsAway |= write.wasMisdirected() && (!wantsReply || locator.hasStoodDownFrom(write.partition));
             }
         }
         if (wantsReply) {
-            exchange.reply(response);
+            inFlight.reply(response);
         } else {
-            exchange.finishWithoutReply();
+            inFlight.finishWithoutReply();
         }
-        session.answered(exchange);
+        session.answered(inFlight);
         if (sendsAway && wantsReply) {
-            exchange.sendClientAway();
+            inFlight.sendClientAway();
         } else if (sendsAway) {
-            exchange.sendClientAwayUnlessSpared();
+            inFlight.sendClientAwayUnlessSpared();
         }
     }
 
     Versions versions() {
-        return directory.broker().cluster().versions();
+        return locator.broker().cluster().versions();
     }
 }

@@ -26,7 +26,7 @@ final class ProducerSession {
     final Resends<PartitionRef> resends;
 
     private final RetryGate gate = new RetryGate(System::nanoTime);
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final GatedWriters gated;
     private final WriteReceipts receipts;
     private final ForwarderWaits waits;
@@ -37,35 +37,35 @@ final class ProducerSession {
     private int unanswered;
     private boolean overlaps;
 
-    ProducerSession(Resends.Room room, GatedWriters gated, ForwardedWrites forwarded, PartitionLocator directory) {
+    ProducerSession(Resends.Room room, GatedWriters gated, ForwardedWrites forwarded, PartitionLocator locator) {
         receipts = forwarded.receipts;
-        waits = new ForwarderWaits(directory, forwarded);
+        waits = new ForwarderWaits(locator, forwarded);
         resends = new Resends<>(System::nanoTime, room);
         this.gated = gated;
-        this.directory = directory;
+        this.locator = locator;
     }
 
     /** False if the batch may have overtaken one that the partition's old leader refused. */
-    boolean gateAdmits(InFlightRequest exchange, Topic topic, int partition, BatchBytes batch) {
-        noteGatedWrite(exchange, topic.number());
-        Route route = directory.catalog().routeOf(topic, partition);
+    boolean gateAdmits(InFlightRequest request, Topic topic, int partition, BatchBytes batch) {
+        noteGatedWrite(request, topic.number());
+        Route route = locator.catalog().routeOf(topic, partition);
         int epoch =
-                route.clientEpoch(directory.topology().journal(route.journal()).epoch());
-        boolean hasJustArrived = directory.arrivals().hasJustArrived(route);
+                route.clientEpoch(locator.topology().journal(route.journal()).epoch());
+        boolean hasJustArrived = locator.arrivals().hasJustArrived(route);
         Supplier<CompletableFuture<Void>> oldLeader = () ->
-                directory.arrivals().whenNodesHaveAnswered(directory.arrivals().oldLeadersOf(route), topic.number());
-        return hasJustArrived && directory.arrivals().isStillArriving(route)
+                locator.arrivals().whenNodesHaveAnswered(locator.arrivals().oldLeadersOf(route), topic.number());
+        return hasJustArrived && locator.arrivals().isStillArriving(route)
                 ? gate.admitsEarly(route.partitionId(), epoch, oldLeader)
                 : gate.admits(route.partitionId(), epoch, hasJustArrived, batch.baseTimestamp(), oldLeader);
     }
 
     /** From now on, the topic's next leader waits for this connection's answers. */
-    private void noteGatedWrite(InFlightRequest exchange, long topic) {
-        if (exchange.isAbandoned() || !gatedTopics.addAndMoveToLast(topic)) {
+    private void noteGatedWrite(InFlightRequest request, long topic) {
+        if (request.isAbandoned() || !gatedTopics.addAndMoveToLast(topic)) {
             return;
         }
         if (backlog == null) {
-            backlog = exchange.backlog();
+            backlog = request.backlog();
             gated.add(OldLeaders.ANY_TOPIC, backlog);
         }
         gated.add(topic, backlog);
@@ -88,9 +88,9 @@ final class ProducerSession {
         overlaps |= ++unanswered > 1;
     }
 
-    ProducerConnection connectionFor(InFlightRequest exchange, ClientProfile client) {
+    ProducerConnection connectionFor(InFlightRequest request, ClientProfile client) {
         if (connection == null) {
-            connection = new ProducerConnection(exchange.connectedNanos(), exchange.hangUp());
+            connection = new ProducerConnection(request.connectedNanos(), request.hangUp());
         }
         if (client.regainsOrderOnNewConnection(overlaps)) {
             connection.keepOrder();
@@ -98,17 +98,17 @@ final class ProducerSession {
         return connection;
     }
 
-    WriteForwarder forwarder(Broker broker, InFlightRequest exchange) {
+    WriteForwarder forwarder(Broker broker, InFlightRequest request) {
         if (forwarder == null) {
-            forwarder = new WriteForwarder(broker, exchange.loop(), receipts, () -> overlaps);
+            forwarder = new WriteForwarder(broker, request.loop(), receipts, () -> overlaps);
         }
         return forwarder;
     }
 
     /** Null unless the writes must wait, so as not to overtake what their client sent to other nodes. */
     @Nullable
-    CompletableFuture<Void> awaitForwarders(List<PartitionWrite> writes, InFlightRequest exchange) {
-        var wait = waits.beforeAppending(writes, exchange.loop());
+    CompletableFuture<Void> awaitForwarders(List<PartitionWrite> writes, InFlightRequest request) {
+        var wait = waits.beforeAppending(writes, request.loop());
         if (wait != null && backlog != null) {
             backlog.ignoreLastRequestUntil(wait);
         }
@@ -116,19 +116,19 @@ final class ProducerSession {
     }
 
     /** A client that waits for each answer leaves nothing behind when it goes to the next leader. */
-    void noteForwardableWrite(InFlightRequest exchange, long topic, boolean wantsAnswer) {
+    void noteForwardableWrite(InFlightRequest request, long topic, boolean wantsAnswer) {
         if (overlaps || !wantsAnswer) {
-            noteGatedWrite(exchange, topic);
+            noteGatedWrite(request, topic);
         }
     }
 
     /** A close waits for every answer, since the client would send a stored batch again if it missed one. */
-    void answered(InFlightRequest exchange) {
+    void answered(InFlightRequest request) {
         unanswered--;
         if (connection != null && connection.mustClose()) {
-            exchange.holdOthersBack();
+            request.holdOthersBack();
             if (unanswered == 0) {
-                exchange.dismissClient();
+                request.dismissClient();
             }
         }
     }

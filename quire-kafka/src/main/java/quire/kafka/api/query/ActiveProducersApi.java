@@ -31,7 +31,7 @@ import quire.kafka.spec.OnDisconnect;
 import quire.kafka.spec.RequiredAccess;
 
 /** DescribeProducers: the idempotent producers that a partition's leader or in-sync follower has in memory, and their open transactions. */
-public record ActiveProducersApi(PartitionLocator directory) {
+public record ActiveProducersApi(PartitionLocator locator) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
 
     /** The engine's thread collects a partition's in one step, which this keeps to about a millisecond. */
@@ -65,8 +65,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
                 .flatMap(topic -> topic.partitionIndexes().stream()
                         .map(index -> new Question(PartitionRef.named(topic.name(), index), PartitionLocator.NO_EPOCH)))
                 .toList();
-        return directory
-                .seenBy(context.caller(), AclOperation.READ)
+        return locator.seenBy(context.caller(), AclOperation.READ)
                 .confirming()
                 .locateReplicasForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
@@ -75,7 +74,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
     private CompletableFuture<DescribeProducersResponseData> answer(
             RequestContext context, DescribeProducersRequestData request, Iterator<Location> locations) {
         var response = new DescribeProducersResponseData();
-        var lookups = new PartitionLookups(directory, context);
+        var lookups = new PartitionLookups(locator, context);
         var room = new AtomicInteger(MAX_PER_REPLY);
         for (var topic : request.topics()) {
             var answers = new TopicResponse().setName(topic.name());
@@ -100,7 +99,7 @@ public record ActiveProducersApi(PartitionLocator directory) {
     private CompletableFuture<List<ActiveProducer>> collect(Location.Here here, int most, PartitionLookups lookups) {
         return lookups.afterDebt(here.topic())
                 .thenCompose(
-                        _ -> directory.broker().service(ActiveProducers.class).of(here.route(), most))
+                        _ -> locator.broker().service(ActiveProducers.class).of(here.route(), most))
                 .thenApplyAsync(
                         found -> {
                             lookups.charge(here.topic(), LOOKUP_BYTES + (long) PRODUCER_BYTES * found.size());

@@ -33,7 +33,7 @@ import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 
 /** DescribeCluster and DescribeQuorum. */
-public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quorum) {
+public record ClusterApis(PartitionLocator locator, Supplier<QuorumView> quorum) {
     private static final int MAX_FRAME_BYTES = 4096;
     private static final int FIRST_QUORUM_VERSION_WITH_NODES = 2;
 
@@ -48,7 +48,7 @@ public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quoru
                         Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST),
                         Audited.IF_REFUSED,
                         OnDisconnect.SKIP,
-                        (context, request) -> directory.whenCurrent(
+                        (context, request) -> locator.whenCurrent(
                                 () -> describeCluster(request, context.caller()), context.executor())),
                 ApiSpec.of(
                         ApiKeys.DESCRIBE_QUORUM,
@@ -76,19 +76,19 @@ public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quoru
     }
 
     /** The node that clients are told is the controller. Any node passes their commands on, so it need only be up. */
-    static int adminNode(PartitionLocator directory, List<NodeInfo> advertised) {
-        int self = directory.broker().nodeId();
-        return IntStream.of(directory.broker().controllerId(), self)
+    static int adminNode(PartitionLocator locator, List<NodeInfo> advertised) {
+        int self = locator.broker().nodeId();
+        return IntStream.of(locator.broker().controllerId(), self)
                 .filter(id -> advertised.stream().anyMatch(node -> node.id() == id))
                 .findFirst()
                 .orElse(advertised.isEmpty() ? self : advertised.getFirst().id());
     }
 
     private DescribeClusterResponseData describeCluster(DescribeClusterRequestData request, Caller caller) {
-        Topology topology = directory.topology();
+        Topology topology = locator.topology();
         var response = new DescribeClusterResponseData()
-                .setClusterId(directory.clusterId())
-                .setControllerId(adminNode(directory, advertised(topology)));
+                .setClusterId(locator.clusterId())
+                .setControllerId(adminNode(locator, advertised(topology)));
         if (request.endpointType() != EndpointType.BROKER.id()) {
             Errors error = request.endpointType() == EndpointType.CONTROLLER.id()
                     ? Errors.MISMATCHED_ENDPOINT_TYPE
@@ -99,14 +99,14 @@ public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quoru
         if (request.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(AuthorizedOperations.onCluster(caller));
         }
-        directory.omissions().note(topology, advertised(topology));
+        locator.unadvertised().note(topology, advertised(topology));
         for (NodeInfo node : topology.nodes().values()) {
             if ((node.isRunning() && !topology.isWithheld(node.id())) || request.includeFencedBrokers()) {
                 response.brokers()
                         .add(new DescribeClusterBroker()
                                 .setBrokerId(node.id())
-                                .setHost(directory.addressOf(node).host())
-                                .setPort(directory.addressOf(node).port())
+                                .setHost(locator.addressOf(node).host())
+                                .setPort(locator.addressOf(node).port())
                                 .setRack(PartitionLocator.rackOf(node))
                                 .setIsFenced(!node.isRunning()));
             }
@@ -128,7 +128,7 @@ public record ClusterApis(PartitionLocator directory, Supplier<QuorumView> quoru
                 answers.partitions().add(answer.setPartitionIndex(partition.partitionIndex()));
             }
         }
-        for (NodeInfo node : directory.topology().nodes().values()) {
+        for (NodeInfo node : locator.topology().nodes().values()) {
             if (version >= FIRST_QUORUM_VERSION_WITH_NODES
                     && view.logEndByVoter().containsKey(node.id())) {
                 var voter = new DescribeQuorumResponseData.Node().setNodeId(node.id());

@@ -28,7 +28,7 @@ import quire.kafka.spec.RequiredAccess;
  * OffsetForLeaderEpoch. Consumers ask it of each new leader, and when they resume from a committed offset, to learn
  * whether what they last read is still there. If it was lost, they go back to where the loss began, and read on past the gap.
  */
-public record EpochEndApi(PartitionLocator directory) {
+public record EpochEndApi(PartitionLocator locator) {
     private static final int MAX_FRAME_BYTES = 8 << 20;
 
     public ApiSpec spec() {
@@ -53,8 +53,7 @@ public record EpochEndApi(PartitionLocator directory) {
                         PartitionRef.named(topic.topic(), wanted.partition()), wanted.currentLeaderEpoch()));
             }
         }
-        return directory
-                .seenBy(context.caller())
+        return locator.seenBy(context.caller())
                 .confirming()
                 .locateForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
@@ -63,7 +62,7 @@ public record EpochEndApi(PartitionLocator directory) {
     private CompletableFuture<OffsetForLeaderEpochResponseData> answer(
             RequestContext context, OffsetForLeaderEpochRequestData request, Iterator<Location> locations) {
         var response = new OffsetForLeaderEpochResponseData();
-        var lookups = new PartitionLookups(directory, context);
+        var lookups = new PartitionLookups(locator, context);
         for (var topic : request.topics()) {
             var answers = new OffsetForLeaderTopicResult().setTopic(topic.topic());
             response.topics().add(answers);

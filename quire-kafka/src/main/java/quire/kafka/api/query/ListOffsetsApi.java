@@ -32,7 +32,7 @@ import quire.kafka.spec.RequiredAccess;
 import quire.model.entry.BatchInfo;
 
 /** ListOffsets. Consumers move to what it says, so only a confirmed leader answers. */
-public record ListOffsetsApi(PartitionLocator directory) {
+public record ListOffsetsApi(PartitionLocator locator) {
     private static final int MAX_FRAME_BYTES = 8 << 20;
     private static final int FIRST_VERSION_WITH_EPOCH = 4;
 
@@ -80,8 +80,7 @@ public record ListOffsetsApi(PartitionLocator directory) {
                 }
             }
         }
-        return directory
-                .seenBy(context.caller())
+        return locator.seenBy(context.caller())
                 .confirming()
                 .locateForCertain(questions, context.executor())
                 .thenComposeAsync(found -> answer(context, request, found.iterator(), repeated), context.executor());
@@ -93,7 +92,7 @@ public record ListOffsetsApi(PartitionLocator directory) {
             Iterator<Location> locations,
             Set<PartitionRef> repeated) {
         var response = new ListOffsetsResponseData();
-        var lookups = new PartitionLookups(directory, context);
+        var lookups = new PartitionLookups(locator, context);
         for (var topic : request.topics()) {
             var answers = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(answers);

@@ -33,60 +33,59 @@ public final class MetadataApi implements Endpoint {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final int PARTITIONS_ON_LOOP = 1000;
 
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final TopicAdmin admin;
 
-    private MetadataApi(PartitionLocator directory, TopicAdmin admin) {
-        this.directory = directory;
+    private MetadataApi(PartitionLocator locator, TopicAdmin admin) {
+        this.locator = locator;
         this.admin = admin;
     }
 
-    public static ApiSpec spec(PartitionLocator directory, TopicAdmin admin) {
+    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin) {
         return ApiSpec.perConnection(
                 ApiKeys.METADATA,
                 NameFields.of("topics.name"),
                 Cost.ofSurvey(MAX_FRAME_BYTES, Cost.Reply.OPEN_ENDED),
                 OnDisconnect.SKIP,
-                (_, caller) -> new MetadataApi(directory.seenBy(caller), admin));
+                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin));
     }
 
     @Override
-    public void serve(InFlightRequest exchange, ByteBuffer body) {
-        exchange.handle(body, false, kept -> {
-            var request = exchange.parse(new MetadataRequestData(), kept);
+    public void serve(InFlightRequest inFlight, ByteBuffer body) {
+        inFlight.handle(body, false, kept -> {
+            var request = inFlight.parse(new MetadataRequestData(), kept);
             boolean all = request.topics() == null
-                    || (exchange.version() == 0 && request.topics().isEmpty());
-            return all ? describeAll(exchange, request) : describe(exchange, request);
+                    || (inFlight.version() == 0 && request.topics().isEmpty());
+            return all ? describeAll(inFlight, request) : describe(inFlight, request);
         });
     }
 
-    private CompletableFuture<MetadataResponseData> describeAll(InFlightRequest exchange, MetadataRequestData request) {
-        exchange.expectLargeReply();
-        return directory.whenCurrent(
+    private CompletableFuture<MetadataResponseData> describeAll(InFlightRequest inFlight, MetadataRequestData request) {
+        inFlight.expectLargeReply();
+        return locator.whenCurrent(
                 () -> {
-                    List<Topic> topics = directory.topics();
-                    MetadataReply reply = new MetadataReply(directory, request);
+                    List<Topic> topics = locator.topics();
+                    MetadataReply reply = new MetadataReply(locator, request);
                     topics.forEach(reply::add);
                     return reply.response();
                 },
-                exchange.context().background());
+                inFlight.context().background());
     }
 
-    private CompletableFuture<MetadataResponseData> describe(InFlightRequest exchange, MetadataRequestData request) {
+    private CompletableFuture<MetadataResponseData> describe(InFlightRequest inFlight, MetadataRequestData request) {
         List<MetadataRequestTopic> wanted = withoutRepeats(request.topics());
         if (!areKnown(wanted)) {
-            return describeForCertain(exchange, request, wanted);
+            return describeForCertain(inFlight, request, wanted);
         }
         // A keyed producer goes by the count of partitions. But leaders must be learnt without a controller too, so a
         // node
         // that none answers says what it last knew.
-        CompletableFuture<Boolean> caughtUp =
-                directory.broker().hasJustWoken() ? directory.sync() : directory.syncBriefly();
+        CompletableFuture<Boolean> caughtUp = locator.broker().hasJustWoken() ? locator.sync() : locator.syncBriefly();
         return caughtUp.thenComposeAsync(
                 _ -> areKnown(wanted)
-                        ? describeKnown(exchange, request, wanted)
-                        : describeForCertain(exchange, request, wanted),
-                exchange.context().executor());
+                        ? describeKnown(inFlight, request, wanted)
+                        : describeForCertain(inFlight, request, wanted),
+                inFlight.context().executor());
     }
 
     private boolean areKnown(List<MetadataRequestTopic> wanted) {
@@ -95,30 +94,29 @@ public final class MetadataApi implements Endpoint {
 
     /** A topic that goes meanwhile isn't known to be missing: its name may have been given to a new one. */
     private CompletableFuture<MetadataResponseData> describeKnown(
-            InFlightRequest exchange, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
-        var verdict = directory.verdictOnLeadersOf(() -> journalsOf(wanted));
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
+        var verdict = locator.verdictOnLeadersOf(() -> journalsOf(wanted));
         return verdict == null
-                ? reply(exchange, request, wanted, false)
+                ? reply(inFlight, request, wanted, false)
                 : verdict.thenComposeAsync(
-                        _ -> reply(exchange, request, wanted, false),
-                        exchange.context().executor());
+                        _ -> reply(inFlight, request, wanted, false),
+                        inFlight.context().executor());
     }
 
     private CompletableFuture<MetadataResponseData> describeForCertain(
-            InFlightRequest exchange, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
-        return directory
-                .sync()
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
+        return locator.sync()
                 .thenComposeAsync(
                         synced -> synced && request.allowAutoTopicCreation()
                                 ? admin.createMentioned(
                                         missingNames(wanted),
-                                        directory.caller(),
-                                        exchange.context().presence())
+                                        locator.caller(),
+                                        inFlight.context().cancellation())
                                 : WatchedFuture.completedFuture(synced),
-                        exchange.context().executor())
+                        inFlight.context().executor())
                 .thenComposeAsync(
-                        certain -> reply(exchange, request, wanted, certain),
-                        exchange.context().executor());
+                        certain -> reply(inFlight, request, wanted, certain),
+                        inFlight.context().executor());
     }
 
     /** An id decides which topic is meant, whatever name stands beside it. */
@@ -131,7 +129,7 @@ public final class MetadataApi implements Endpoint {
     }
 
     private CompletableFuture<MetadataResponseData> reply(
-            InFlightRequest exchange, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean certain) {
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean certain) {
         List<@Nullable Topic> found = new ArrayList<>();
         long partitions = 0;
         for (MetadataRequestTopic each : wanted) {
@@ -140,15 +138,15 @@ public final class MetadataApi implements Endpoint {
             partitions += topic == null ? 1 : topic.partitionCount();
         }
         if (partitions > PARTITIONS_ON_LOOP) {
-            exchange.expectLargeReply();
+            inFlight.expectLargeReply();
         }
-        MetadataReply reply = new MetadataReply(directory, request);
+        MetadataReply reply = new MetadataReply(locator, request);
         for (int i = 0; i < wanted.size(); i++) {
             Topic topic = found.get(i);
             if (topic != null) {
                 reply.add(topic);
             } else {
-                reply.addMissing(wanted.get(i), errorFor(wanted.get(i), request, certain), exchange.version());
+                reply.addMissing(wanted.get(i), errorFor(wanted.get(i), request, certain), inFlight.version());
             }
         }
         return WatchedFuture.completedFuture(reply.response());
@@ -159,8 +157,8 @@ public final class MetadataApi implements Endpoint {
                 && missing.name() != null
                 && request.allowAutoTopicCreation()
                 && admin.config().newTopics().autoCreate()
-                && !directory.caller().mayCreate(missing.name());
-        Errors error = errorFor(directory, missing.name(), missing.topicId(), certain);
+                && !locator.caller().mayCreate(missing.name());
+        Errors error = errorFor(locator, missing.name(), missing.topicId(), certain);
         return couldNotCreate && error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.TOPIC_AUTHORIZATION_FAILED : error;
     }
 
@@ -183,15 +181,15 @@ public final class MetadataApi implements Endpoint {
         return wanted.stream()
                 .filter(topic -> !TopicIds.isGiven(topic.topicId()) && topic.name() != null && find(topic) == null)
                 .map(MetadataRequestTopic::name)
-                .filter(name -> !directory.isDenied(name, Uuid.ZERO_UUID)
-                        && directory.caller().mayCreate(name))
+                .filter(name -> !locator.isDenied(name, Uuid.ZERO_UUID)
+                        && locator.caller().mayCreate(name))
                 .toList();
     }
 
     /** A client that names no topic wants the nodes, and may be about to ask every one of them. */
     private IntStream journalsOf(List<MetadataRequestTopic> wanted) {
         return wanted.isEmpty()
-                ? directory.topology().journals().stream().mapToInt(JournalRow::id)
+                ? locator.topology().journals().stream().mapToInt(JournalRow::id)
                 : wanted.stream().flatMapToInt(this::journalsOf);
     }
 
@@ -200,10 +198,10 @@ public final class MetadataApi implements Endpoint {
         return topic == null
                 ? IntStream.empty()
                 : IntStream.range(0, topic.partitionCount())
-                        .map(index -> directory.catalog().routeOf(topic, index).journal());
+                        .map(index -> locator.catalog().routeOf(topic, index).journal());
     }
 
     private @Nullable Topic find(MetadataRequestTopic wanted) {
-        return directory.topic(wanted.name(), wanted.topicId());
+        return locator.topic(wanted.name(), wanted.topicId());
     }
 }

@@ -28,23 +28,23 @@ final class MetadataReply {
     private final MetadataResponseData response = new MetadataResponseData();
 
     /** The topics must have been read from the catalog already, so that the topology has all their journals. */
-    MetadataReply(PartitionLocator directory, MetadataRequestData request) {
-        caller = directory.caller();
+    MetadataReply(PartitionLocator locator, MetadataRequestData request) {
+        caller = locator.caller();
         withOperations = request.includeTopicAuthorizedOperations();
         if (request.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(AuthorizedOperations.onCluster(caller));
         }
-        rows = new PartitionRows(directory.broker());
+        rows = new PartitionRows(locator.broker());
         Topology topology = rows.topology();
         List<NodeInfo> nodes = ClusterApis.advertised(topology);
-        directory.omissions().note(topology, nodes);
-        response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, nodes));
+        locator.unadvertised().note(topology, nodes);
+        response.setClusterId(locator.clusterId()).setControllerId(ClusterApis.adminNode(locator, nodes));
         for (NodeInfo node : nodes) {
             response.brokers()
                     .add(new MetadataResponseBroker()
                             .setNodeId(node.id())
-                            .setHost(directory.addressOf(node).host())
-                            .setPort(directory.addressOf(node).port())
+                            .setHost(locator.addressOf(node).host())
+                            .setPort(locator.addressOf(node).port())
                             .setRack(PartitionLocator.rackOf(node)));
         }
     }

@@ -36,19 +36,19 @@ final class PartitionLookups {
 
     private record Search<T>(Slot<T> slot, Supplier<CompletableFuture<T>> start) {}
 
-    private final PartitionLocator directory;
+    private final PartitionLocator locator;
     private final RequestContext context;
     private final long deadlineNanos = System.nanoTime() + LIMIT_NANOS;
     private final Queue<Search<?>> waiting = new ConcurrentLinkedQueue<>();
 
-    PartitionLookups(PartitionLocator directory, RequestContext context) {
-        this.directory = directory;
+    PartitionLookups(PartitionLocator locator, RequestContext context) {
+        this.locator = locator;
         this.context = context;
     }
 
     /** Gives an answer that has just been read, unless the partition has gone: it would then have looked empty. */
     <T> void answer(Slot<T> slot, T found) {
-        if (directory.isStillHere(slot.partition())) {
+        if (locator.isStillHere(slot.partition())) {
             slot.answer().accept(found);
         } else {
             slot.errorCode().accept(Errors.NOT_LEADER_OR_FOLLOWER.code());

@@ -33,28 +33,28 @@ import quire.model.metadata.Topic;
  * One connection's DescribeTopicPartitions requests. They say what Metadata does, a page at a time and in the order of the
  * names. A page is as large as its client asks, since it costs no more than Metadata would.
  */
-public record TopicPagesApi(PartitionLocator directory) implements Endpoint {
+public record TopicPagesApi(PartitionLocator locator) implements Endpoint {
     private static final int MAX_FRAME_BYTES = 4 << 20;
 
     private record Wanted(String name, @Nullable Topic topic) {}
 
-    public static ApiSpec spec(PartitionLocator directory) {
+    public static ApiSpec spec(PartitionLocator locator) {
         return ApiSpec.perConnection(
                 ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
                 NameFields.of("topics.name", "cursor.topicName", "nextCursor.topicName"),
                 Cost.ofSurvey(MAX_FRAME_BYTES, Cost.Reply.REPORT),
                 OnDisconnect.SKIP,
-                (_, caller) -> new TopicPagesApi(directory.seenBy(caller)));
+                (_, caller) -> new TopicPagesApi(locator.seenBy(caller)));
     }
 
     @Override
-    public void serve(InFlightRequest exchange, ByteBuffer body) {
-        exchange.handle(body, true, kept -> {
-            var request = exchange.parse(new DescribeTopicPartitionsRequestData(), kept);
+    public void serve(InFlightRequest inFlight, ByteBuffer body) {
+        inFlight.handle(body, true, kept -> {
+            var request = inFlight.parse(new DescribeTopicPartitionsRequestData(), kept);
             if (!hasValidCursor(request)) {
                 return WatchedFuture.failedFuture(Errors.INVALID_REQUEST.exception());
             }
-            return directory.whenCurrent(() -> page(request), exchange.context().background());
+            return locator.whenCurrent(() -> page(request), inFlight.context().background());
         });
     }
 
@@ -73,9 +73,9 @@ public record TopicPagesApi(PartitionLocator directory) implements Endpoint {
         var nameless = new NamelessTopics();
         int room = Math.max(1, request.responsePartitionLimit());
         List<Wanted> wanted = namesFrom(from.topicName(), request)
-                .map(name -> new Wanted(name, directory.topic(name, Uuid.ZERO_UUID)))
+                .map(name -> new Wanted(name, locator.topic(name, Uuid.ZERO_UUID)))
                 .toList();
-        var rows = new PartitionRows(directory.broker());
+        var rows = new PartitionRows(locator.broker());
         for (Wanted each : wanted) {
             String name = each.name();
             if (room == 0) {
@@ -89,10 +89,10 @@ public record TopicPagesApi(PartitionLocator directory) implements Endpoint {
             var described = new DescribeTopicPartitionsResponseTopic();
             nameless.name(name, described::setName);
             response.topics().add(described);
-            Errors error = topic == null ? MetadataApi.errorFor(directory, name, Uuid.ZERO_UUID, true) : Errors.NONE;
+            Errors error = topic == null ? MetadataApi.errorFor(locator, name, Uuid.ZERO_UUID, true) : Errors.NONE;
             described.setErrorCode(error.code());
             if (error != Errors.TOPIC_AUTHORIZATION_FAILED) {
-                described.setTopicAuthorizedOperations(AuthorizedOperations.onTopic(directory.caller(), name));
+                described.setTopicAuthorizedOperations(AuthorizedOperations.onTopic(locator.caller(), name));
             }
             if (topic == null) {
                 continue;
@@ -115,7 +115,7 @@ public record TopicPagesApi(PartitionLocator directory) implements Endpoint {
 
     private Stream<String> namesFrom(String first, DescribeTopicPartitionsRequestData request) {
         Stream<String> names = request.topics().isEmpty()
-                ? directory.topics().stream().map(Topic::name)
+                ? locator.topics().stream().map(Topic::name)
                 : request.topics().stream().map(TopicRequest::name);
         return names.filter(name -> name.compareTo(first) >= 0).sorted().distinct();
     }

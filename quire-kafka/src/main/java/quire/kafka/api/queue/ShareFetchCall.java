@@ -90,7 +90,7 @@ final class ShareFetchCall {
         onEnd = whenEnded;
         call.allowance().chargeItems(session.partitions().size());
         if (mayWait) {
-            loop.alarms().set(deadline, maxWaitMillis);
+            loop.timers().set(deadline, maxWaitMillis);
         }
         then(Whereabouts.of(session.partitions(), hasNewPartitions, view, loop), whereabouts -> {
             acknowledged = acknowledgements.submit(sessions.desk, session.worker, whereabouts);

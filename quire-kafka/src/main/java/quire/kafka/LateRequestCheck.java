@@ -13,7 +13,7 @@ import quire.model.RequestCancellation;
  *
  * <p>No later request of the connection starts while one that began unsettled is unanswered. Any thread may ask.
  */
-public interface Doubt extends RequestCancellation {
+public interface LateRequestCheck extends RequestCancellation {
     /** An attempt has changed nothing, and is to be repeated once the doubt is settled. */
     final class Unsettled extends RetriableException {
         @Override

@@ -9,7 +9,7 @@ import java.util.Map;
 import quire.model.metadata.NodeCondition;
 
 /** The evidence against one node as it builds up over the seconds, and how long the node must do well once demoted. */
-final class NodeChart {
+final class NodeHealthHistory {
     /** Of clear signs, less the seconds in between without them. So one pause, however bad, is never enough. */
     private static final double ILL_SECONDS = 4;
 
@@ -55,7 +55,7 @@ final class NodeChart {
     /** The bytes a second that it carried when it was last well; negative if it has never been seen so. */
     private double borneRate = -1;
 
-    NodeChart(NodeCondition condition) {
+    NodeHealthHistory(NodeCondition condition) {
         this.condition = condition;
     }
 
@@ -81,7 +81,7 @@ final class NodeChart {
         lastCarried = carriedEver;
     }
 
-    boolean carriesClearlyLessThan(NodeChart other) {
+    boolean carriesClearlyLessThan(NodeHealthHistory other) {
         return ABOUT * recentRate() < other.recentRate();
     }
 

@@ -2,13 +2,13 @@ package quire.kafka.net;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import quire.kafka.Doubt;
+import quire.kafka.LateRequestCheck;
 import quire.model.RequestCancellation;
 import quire.model.WatchedFuture;
 import quire.pacing.LateBytes;
 
-/** Settles a {@link Doubt} on its connection's loop. It sets a timer only if a handler asks. */
-final class ConnectionDoubt implements Doubt {
+/** Settles a {@link LateRequestCheck} on its connection's loop. It sets a timer only if a handler asks. */
+final class ConnectionLateCheck implements LateRequestCheck {
     private final Loop loop;
     private final LateBytes lateBytes;
     private final long silentFromNanos;
@@ -18,7 +18,7 @@ final class ConnectionDoubt implements Doubt {
     private volatile boolean cleared;
 
     /** @param mayHideHangUp asked on the loop, about the requests behind this one */
-    ConnectionDoubt(
+    ConnectionLateCheck(
             Loop loop,
             LateBytes lateBytes,
             long silentFromNanos,
@@ -48,7 +48,7 @@ final class ConnectionDoubt implements Doubt {
 
     private void settleWhenDue() {
         if (!settleIfDue()) {
-            loop.alarms()
+            loop.timers()
                     .set(new LongPollTimers.Alarm(this::settleWhenDue), lateBytes.millisInDoubt(System.nanoTime()));
         }
     }
