@@ -14,7 +14,7 @@ import quire.model.codec.ByteWriter;
 public record Build(String release, int oldest, int newest) {
     /** Raise {@code newest} with the first change of a format after a release. */
     public static final Build THIS = new Build(
-            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged"), 1, 2);
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged"), 1, 3);
 
     /** Why it must not run under that version; empty if it may. */
     public Optional<String> refusal(int clusterVersion) {
