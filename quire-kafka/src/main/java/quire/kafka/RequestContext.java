@@ -9,6 +9,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import quire.kafka.cluster.StaleMetadataException;
+import quire.kafka.compat.ClientSoftware;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.RequestCancellation;
 
@@ -20,7 +21,6 @@ import quire.model.RequestCancellation;
  * @param background for work that would hold up an event loop
  * @param isConnected false once nobody is left to read the answer. Any thread may ask.
  * @param cancellation more exact than that, at the cost of a system call
- * @param clientSoftware what the client called itself when it asked for the versions; empty if it didn't
  * @param standsIn whether the client wanted another node, which the front door can't reach
  * @param connectedNanos when its connection was opened
  */
@@ -33,7 +33,7 @@ public record RequestContext(
         ConnectionAllowance allowance,
         BooleanSupplier isConnected,
         RequestCancellation cancellation,
-        String clientSoftware,
+        ClientSoftware clientSoftware,
         boolean standsIn,
         long connectedNanos) {
     /** For a client that hasn't named its software, and has the node that it wanted. */
@@ -54,7 +54,7 @@ public record RequestContext(
                 allowance,
                 isConnected,
                 () -> isConnected.getAsBoolean() ? 0 : RequestCancellation.GONE,
-                "",
+                ClientSoftware.UNGREETED,
                 false,
                 0);
     }
@@ -94,15 +94,5 @@ public record RequestContext(
     /** For a step that can undo nothing, and so needn't wait. */
     public RequestCancellation presenceSoFar() {
         return cancellation instanceof LateRequestCheck lateCheck ? lateCheck.socket() : cancellation;
-    }
-
-    public static final String JAVA_CLIENT = "apache-kafka-java";
-
-    /** Its software's name, which it gives only if it is set to a recent version of Kafka, and its default client id. */
-    public static final String SARAMA = "sarama";
-
-    /** Its wrappers give it their own names. */
-    public static boolean isLibrdkafka(String software) {
-        return software.contains("rdkafka") || software.startsWith("confluent-kafka");
     }
 }

@@ -26,13 +26,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.ServingState;
-import quire.groups.api.CompleteListing;
 import quire.groups.api.ListingShares;
 import quire.groups.coordinator.Shards;
 import quire.kafka.Caller;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.StaleMetadataException;
+import quire.kafka.compat.ClientSoftware;
 import quire.model.metadata.Change;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
@@ -304,7 +304,7 @@ class GroupListingTest {
 
     @Test
     void theJavaClientGetsEveryGroupFromEveryNodeHoweverLateItAsks() {
-        groups.clientSoftware = CompleteListing.MERGING_CLIENT;
+        groups.clientSoftware = ClientSoftware.JAVA_NAME;
         String local = groupOfAnotherJournal();
         groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(local), 9);
         giveShardToOtherNode();
@@ -330,7 +330,7 @@ class GroupListingTest {
 
     @Test
     void theJavaClientIsRefusedIfAnyCoordinatorCannotBeConfirmed() {
-        groups.clientSoftware = CompleteListing.MERGING_CLIENT;
+        groups.clientSoftware = ClientSoftware.JAVA_NAME;
         giveShardToOtherNode();
         groups.skipped = Duration.ofDays(1);
         other.broker.confirmed = CompletableFuture.completedFuture(false);
@@ -366,6 +366,19 @@ class GroupListingTest {
         groups.skipped = ListingShares.CLIENT_TIMEOUT;
         assertThat(older).as("waiting ends no doubt").failsWithin(Duration.ofSeconds(30));
         assertThat(older).isCompletedExceptionally();
+    }
+
+    @Test
+    void soIsThatCallOfALibrdkafkaWithAnotherName() {
+        groups.clientSoftware = "ClickHouse";
+        giveShardToOtherNode();
+        var older = groups.send(new ListGroupsRequestData(), 0);
+
+        groups.clientSoftware = "librdkafka";
+        assertRefused();
+        assertRefused();
+
+        assertThat(older).isNotDone();
     }
 
     @Test

@@ -42,6 +42,7 @@ import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.UnadvertisedBrokers;
+import quire.kafka.compat.ClientSoftware;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.spec.ApiSpec;
@@ -143,7 +144,7 @@ final class GroupsFixture implements AutoCloseable {
                 new ConnectionAllowance(new Accounts(broker, false, Runnable::run)),
                 () -> true,
                 cancellation,
-                clientSoftware,
+                clientSoftware.isEmpty() ? ClientSoftware.UNGREETED : new ClientSoftware(3, clientSoftware, "1"),
                 false,
                 0);
         return ((ApiSpec.ByHandler) api.serving())

@@ -11,7 +11,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.junit.jupiter.api.Test;
-import quire.groups.api.CompleteListing;
+import quire.kafka.compat.ClientSoftware;
 import quire.model.metadata.Topic;
 
 class UnusedShardTest {
@@ -56,7 +56,7 @@ class UnusedShardTest {
     }
 
     private static ListGroupsResponseData list(GroupsFixture groups) {
-        groups.clientSoftware = CompleteListing.MERGING_CLIENT;
+        groups.clientSoftware = ClientSoftware.JAVA_NAME;
         return GroupsFixture.eventually(
                 () -> groups.<ListGroupsResponseData>ask(new ListGroupsRequestData(), 4), all -> all.errorCode() == 0);
     }

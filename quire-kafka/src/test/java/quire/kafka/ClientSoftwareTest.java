@@ -9,14 +9,14 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
-import quire.groups.api.CompleteListing;
 
 class ClientSoftwareTest {
     @Test
     void theJavaClientIsKnownForOneThatMergesListings() throws Exception {
-        var software = new CompletableFuture<String>();
+        var merges = new CompletableFuture<Boolean>();
         var handler = StubApi.of(ApiKeys.LIST_GROUPS, ListGroupsRequestData.class, 4096, (context, _) -> {
-            software.complete(context.clientSoftware());
+            merges.complete(
+                    context.clientSoftware().mergesListings(context.header().clientId()));
             return completedFuture(new ListGroupsResponseData());
         });
         try (var node = new TestServer(16 << 20, handler);
@@ -24,6 +24,6 @@ class ClientSoftwareTest {
             admin.listGroups().all().get();
         }
 
-        assertThat(software).isCompletedWithValue(CompleteListing.MERGING_CLIENT);
+        assertThat(merges).isCompletedWithValue(true);
     }
 }

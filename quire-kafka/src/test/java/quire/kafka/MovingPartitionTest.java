@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.metadata.Change;
 import quire.model.metadata.NodeInfo;
@@ -393,6 +394,26 @@ class MovingPartitionTest {
         Thread.sleep(100);
 
         assertThat(tryToWrite(1, "first")).isTrue();
+    }
+
+    /** Only the first two are librdkafka's. Platformatic's client writes in version 11, and franz-go puts -1 as the epoch. */
+    @ParameterizedTest
+    @CsvSource({
+        "ClickHouse, 7, 0, LEADER_NOT_AVAILABLE",
+        "ClickHouse, 10, 0, LEADER_NOT_AVAILABLE",
+        "platformatic-kafka, 11, 0, NONE",
+        "kgo, 10, -1, NONE",
+        "sarama, 7, 0, NONE"
+    })
+    void librdkafkaIsKnownUnderAnotherName(String name, int version, int leaderEpoch, Errors outcome) {
+        nameProducer(name);
+        arriveFromElsewhere();
+        MemoryRecords records = batch("first");
+        records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(leaderEpoch));
+
+        producer.send(Requests.produce(ORDERS, 0, records), version);
+
+        assertThat(Requests.outcome(producer)).isEqualTo(outcome);
     }
 
     @Test

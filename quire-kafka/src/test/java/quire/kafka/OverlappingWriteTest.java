@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.kafka.compat.ClientSoftware;
 import quire.model.metadata.Change;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
@@ -218,7 +219,7 @@ class OverlappingWriteTest {
         var client = new RawClient(node.port);
         client.send(
                 new ApiVersionsRequestData()
-                        .setClientSoftwareName(RequestContext.JAVA_CLIENT)
+                        .setClientSoftwareName(ClientSoftware.JAVA_NAME)
                         .setClientSoftwareVersion("4"),
                 3);
         client.receive(ApiVersionsResponseData.class);

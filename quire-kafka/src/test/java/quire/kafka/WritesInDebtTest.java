@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.kafka.compat.ClientSoftware;
 import quire.model.metadata.Change;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
@@ -63,7 +64,7 @@ class WritesInDebtTest {
     void aWriteThatIsLetInEarlyIsOwedOnTopOfTheLongestDebt(int version) throws IOException {
         try (var node = new SecureServer();
                 RawClient other = node.connectAs("acme");
-                RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
+                RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
             node.broker.createTopic(ORDERS, 1);
             node.setQuotas("acme", SCANT);
             Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
@@ -81,7 +82,7 @@ class WritesInDebtTest {
 
     private static boolean isLeftToWaitBeyondTheLargestAdvance() throws IOException {
         try (var node = new SecureServer();
-                RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
+                RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
             node.broker.createTopic(ORDERS, 1);
             node.setQuotas("acme", SCANT);
             for (String value : List.of("x".repeat(100_000), "x".repeat(500_000))) {
@@ -115,13 +116,14 @@ class WritesInDebtTest {
     }
 
     /** Behind a front door, nothing shows that it has timed out. The writes that it sent first would be stored after its retries. */
-    @Test
-    void behindADoorLibrdkafkaIsSentAwayBeforeItsTimeoutIfItsSocketIsFull() {
+    @ParameterizedTest
+    @ValueSource(strings = {"librdkafka", "ClickHouse"})
+    void behindADoorLibrdkafkaIsSentAwayBeforeItsTimeoutIfItsSocketIsFull(String name) {
         try (var node = new TestServer(FrontDoorTest.TRUSTED);
                 var client = new RawClient(node.port)) {
             Topic orders = node.broker.createTopic(ORDERS, 1);
             client.write(FrontDoorTest.header("192.0.2.7", 19_000 + InMemoryBroker.NODE));
-            fillSocketInDebt(node, client, 1500);
+            fillSocketInDebt(node, client, name, 1500);
 
             assertThat(client.isClosedByServer()).isTrue();
 
@@ -171,11 +173,14 @@ class WritesInDebtTest {
     }
 
     private static void fillSocketInDebt(TestServer node, RawClient client, int timeoutMillis) {
+        fillSocketInDebt(node, client, "librdkafka", timeoutMillis);
+    }
+
+    private static void fillSocketInDebt(TestServer node, RawClient client, String name, int timeoutMillis) {
         limit(node, SCANT);
-        greet(client, "librdkafka");
+        greet(client, name);
         Requests.write(client, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
-        byte[] frame =
-                client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(timeoutMillis), PRODUCE_BY_NAME);
+        byte[] frame = client.frame(produce(ORDERS, 0, WORTH_THE_LONGEST_DEBT).setTimeoutMs(timeoutMillis), 10);
         var _ = CompletableFuture.runAsync(
                 () -> IntStream.range(0, 300).forEach(_ -> client.write(frame)), task -> new Thread(task).start());
     }
@@ -244,7 +249,7 @@ class WritesInDebtTest {
     @ExpectedToFail(value = "All that it has in flight is stored in advance", withExceptions = AssertionError.class)
     void javaWithoutIdempotenceKeepsToItsRateOverAMinute() throws IOException {
         try (var node = new SecureServer();
-                RawClient java = greetAs(RequestContext.JAVA_CLIENT, node)) {
+                RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
             node.broker.createTopic(ORDERS, 1);
             node.setQuotas("acme", SCANT);
             long began = System.nanoTime();

@@ -34,9 +34,6 @@ import quire.model.metadata.Topology;
  * node, so they get this node's {@linkplain ListingShares share}, and are refused if they have groups where that is in doubt.
  */
 public final class CompleteListing {
-    /** What the Java client calls itself. */
-    public static final String MERGING_CLIENT = RequestContext.JAVA_CLIENT;
-
     /** Some clients don't ask again, so an election is waited out here. */
     private static final Duration PATIENCE = Duration.ofMillis(2500);
 
@@ -73,15 +70,12 @@ public final class CompleteListing {
     }
 
     private static boolean mergesAnswers(RequestContext context) {
-        String software = context.clientSoftware();
-        return software.equals(MERGING_CLIENT)
-                || RequestContext.SARAMA.equals(
-                        software.isEmpty() ? context.header().clientId() : software);
+        return context.clientSoftware().mergesListings(context.header().clientId());
     }
 
-    /** Any other is hung up on instead, since Sarama and the like take a refusal for a list without groups. */
+    /** Any other is hung up on instead. */
     private static boolean isKnownToReportErrors(RequestContext context) {
-        return context.clientSoftware().equals(MERGING_CLIENT) || RequestContext.isLibrdkafka(context.clientSoftware());
+        return context.clientSoftware().reportsRefusedListings(context.version());
     }
 
     private CompletableFuture<List<ListedGroup>> listPatiently(
@@ -172,12 +166,9 @@ public final class CompleteListing {
                         : WatchedFuture.completedFuture(groups));
     }
 
-    /**
-     * librdkafka's older call, the only one to use version 0, keeps just the outcome of the last answer. It does notice one
-     * that is missing, so it is kept waiting until it gives up.
-     */
+    /** Such a client is kept waiting until it gives up. */
     private static boolean overlooksRefusals(RequestContext context) {
-        return context.version() == 0 && RequestContext.isLibrdkafka(context.clientSoftware());
+        return context.clientSoftware().overlooksRefusedListings(context.version());
     }
 
     /** The shards of a node that has died, or is stopping, are about to move. Only it knows that it still has them. */

@@ -46,8 +46,7 @@ public final class ReusedOffsets {
         if (!broker.cluster().hasAcceptedLoss() || (hasLaterLoss() && !hasMarks(group))) {
             return completedFuture(group);
         }
-        // Java's client asks the leader itself if it is given an epoch, and can then tell its application.
-        boolean asksItself = context.clientSoftware().equals(RequestContext.JAVA_CLIENT);
+        boolean asksItself = context.clientSoftware().checksCommitsForTruncation();
         return completedFuture(group)
                 .thenComposeAsync(
                         _ -> Futures.each(

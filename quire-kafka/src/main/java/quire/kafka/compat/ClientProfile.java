@@ -2,7 +2,7 @@ package quire.kafka.compat;
 
 import java.time.Duration;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
-import quire.kafka.RequestContext;
+import quire.kafka.compat.ClientSoftware.Name;
 import quire.kafka.net.InFlightRequest;
 import quire.model.entry.BatchBytes;
 
@@ -10,6 +10,8 @@ import quire.model.entry.BatchBytes;
 public enum ClientProfile {
     JAVA,
     LIBRDKAFKA,
+    /** It writes as librdkafka does, under another name. */
+    RENAMED_LIBRDKAFKA,
     KAFKAJS,
     SARAMA,
     /** Nothing tells which, so only what holds for both applies. */
@@ -17,7 +19,6 @@ public enum ClientProfile {
     OTHER;
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
-    static final int KAFKAJS_GREETING_VERSION = 2;
     private static final int SARAMA_TIMEOUT_MILLIS = 10_000;
     private static final int LAST_INIT_OF_OLD_SARAMA = 1;
 
@@ -30,27 +31,29 @@ public enum ClientProfile {
      * Sarama at its default version sends the same, and never greets, so it is told by its {@linkplain #firstEpoch epoch}, or else by its other defaults.
      */
     public static ClientProfile ofProducer(InFlightRequest request, int timeoutMillis, BatchBytes batch) {
-        if (request.isFromLibrdkafka()) {
+        ClientSoftware software = request.software();
+        if (software.name == Name.LIBRDKAFKA) {
             return LIBRDKAFKA;
         }
-        if (request.isFromJava()) {
+        if (software.name == Name.JAVA) {
             return JAVA;
         }
         String clientId = request.header().clientId();
         boolean hasNoLeaderEpoch = batch.length() >= BatchBytes.HEADER_BYTES && batch.leaderEpoch() == 0;
+        if (hasNoLeaderEpoch && software.writesLikeLibrdkafka(request.version())) {
+            return RENAMED_LIBRDKAFKA;
+        }
         boolean hasRaisedEpoch = hasNoLeaderEpoch && batch.producerEpoch() > 0 && !batch.isTransactional();
-        if (request.hasGreeted()
-                ? request.isFromSarama()
-                : (clientId.equals(RequestContext.SARAMA) || hasRaisedEpoch)) {
+        if (software.isSarama(clientId) || (!software.hasGreeted() && hasRaisedEpoch)) {
             return SARAMA;
         }
         boolean isKafkajs = request.version() == KAFKAJS_PRODUCE_VERSION
-                && !request.hasGreetedOtherThanIn(KAFKAJS_GREETING_VERSION)
+                && software.mayBeKafkajs()
                 && hasNoLeaderEpoch
                 && !hasRaisedEpoch
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
         boolean mayBeSarama =
-                !request.hasGreeted() && timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs");
+                !software.hasGreeted() && timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs");
         if (!isKafkajs) {
             return OTHER;
         }
@@ -109,9 +112,19 @@ public enum ClientProfile {
         return this == JAVA || this == KAFKAJS;
     }
 
+    /** Whether a retry without idempotence has the very messages and timestamps of the batch, by which it can be known. */
+    public boolean retriesSameBatch() {
+        return this == JAVA;
+    }
+
+    /** Whether Nagle's algorithm may keep a small request in its kernel. Java's client always turns that off. */
+    public boolean mayHoldBackSmallWrites() {
+        return this != JAVA;
+    }
+
     /** After a refusal, librdkafka pauses the partition, and then goes on from its oldest message. */
     public boolean rewindsAfterRefusal() {
-        return this == LIBRDKAFKA;
+        return isLikeLibrdkafka();
     }
 
     /**
@@ -121,11 +134,15 @@ public enum ClientProfile {
      * @param overlaps whether it has been seen to send without waiting for an answer
      */
     public boolean regainsOrderOnNewConnection(boolean overlaps) {
-        return this == LIBRDKAFKA || (this != KAFKAJS && overlaps);
+        return isLikeLibrdkafka() || (this != KAFKAJS && overlaps);
     }
 
     /** For a batch whose offset is unknown. librdkafka counts up even from -1, and would report other messages' offsets. */
     public long unknownOffset() {
-        return this == LIBRDKAFKA ? Integer.MIN_VALUE : -1;
+        return isLikeLibrdkafka() ? Integer.MIN_VALUE : -1;
+    }
+
+    private boolean isLikeLibrdkafka() {
+        return this == LIBRDKAFKA || this == RENAMED_LIBRDKAFKA;
     }
 }

@@ -81,11 +81,8 @@ public final class ApiRoutes {
     }
 
     private void listVersions(InFlightRequest request, ByteBuffer body) {
-        request.noteGreeting();
-        String software = request.version() >= FIRST_VERSION_WITH_SOFTWARE ? shortString(body) : "";
-        if (!software.isEmpty()) {
-            request.noteSoftware(software, shortString(body));
-        }
+        String name = request.version() >= FIRST_VERSION_WITH_SOFTWARE ? shortString(body) : "";
+        request.noteGreeting(name, name.isEmpty() ? "" : shortString(body));
         request.reply(versions);
     }
 

@@ -7,12 +7,12 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.Caller;
+import quire.kafka.compat.ClientSoftware;
 import quire.kafka.net.share.LoopTime;
 import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
@@ -63,12 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final ConnectionAllowance allowance;
     final HangUpWatch hangUps;
     final Throttle throttle;
-    /** See {@code RequestContext.clientSoftware}. */
-    volatile String software = "";
-
-    volatile String softwareVersion = "";
-    /** The version of its last ApiVersions request, if it has sent one. */
-    volatile OptionalInt greeting = OptionalInt.empty();
+    volatile ClientSoftware software = ClientSoftware.UNGREETED;
 
     /** Whether it has written to or read from a journal. */
     boolean wasServed;

@@ -3,7 +3,6 @@ package quire.kafka.net;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -17,6 +16,7 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.RequestContext;
+import quire.kafka.compat.ClientSoftware;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.net.share.RequestMemory;
 import quire.kafka.net.share.Share;
@@ -179,39 +179,12 @@ public final class InFlightRequest {
         return connection.openedNanos;
     }
 
-    /** Whether its client has asked for the versions on this connection, in another version than this. */
-    public boolean hasGreetedOtherThanIn(int version) {
-        return connection.greeting.orElse(version) != version;
+    public ClientSoftware software() {
+        return connection.software;
     }
 
-    public boolean hasGreeted() {
-        return connection.greeting.isPresent();
-    }
-
-    /** As its client gave it, or empty. */
-    public String softwareVersion() {
-        return connection.softwareVersion;
-    }
-
-    public boolean isFromJava() {
-        return connection.software.equals(RequestContext.JAVA_CLIENT);
-    }
-
-    public boolean isFromSarama() {
-        return connection.software.equals(RequestContext.SARAMA);
-    }
-
-    public boolean isFromLibrdkafka() {
-        return RequestContext.isLibrdkafka(connection.software);
-    }
-
-    void noteGreeting() {
-        connection.greeting = OptionalInt.of(version());
-    }
-
-    void noteSoftware(String name, String version) {
-        connection.software = name;
-        connection.softwareVersion = version;
+    void noteGreeting(String name, String release) {
+        connection.software = new ClientSoftware(version(), name, release);
     }
 
     /** Has the reply encoded in the background. Any thread may call this. */

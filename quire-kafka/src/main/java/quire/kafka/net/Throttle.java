@@ -3,7 +3,7 @@ package quire.kafka.net;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
-import quire.kafka.RequestContext;
+import quire.kafka.compat.ClientSoftware;
 import quire.kafka.quota.Advance;
 import quire.kafka.quota.ConnectionAllowance;
 
@@ -28,20 +28,6 @@ final class Throttle {
 
     /** What is kept of a write's timeout for its commit, and for those behind it: a third, up to so much. */
     private static final int COMMIT_MILLIS = 5000;
-
-    /** Its writes carry its {@code request.timeout.ms}, but it gives them up only after its {@code socket.timeout.ms}. */
-    private static final int LIBRDKAFKA_REQUEST_MILLIS = 30_000;
-
-    private static final int LIBRDKAFKA_SOCKET_MILLIS = 60_000;
-
-    /** kafkajs, Java before 2.4 and older Saramas, which don't name their software, write in this version at most. */
-    private static final int LAST_UNNAMED_VERSION = 7;
-
-    /** Clients that write in an older version don't keep to throttle times. */
-    private static final int FIRST_SELF_THROTTLING_VERSION = 6;
-
-    /** kafkajs's writes don't carry its {@code requestTimeout}. This is the shortest that the manual advises. */
-    private static final int UNNAMED_TIMEOUT_MILLIS = 3000;
 
     final QueueAge age = new QueueAge();
 
@@ -110,26 +96,22 @@ final class Throttle {
      * what it had sent would be stored as well as its retries. librdkafka goes on from its oldest unanswered message.
      */
     private boolean isTooLate(ApiRoute route, boolean mustWait) {
-        boolean isLibrdkafka = RequestContext.isLibrdkafka(connection.software);
+        ClientSoftware client = connection.software;
         if (route.key() != ApiKeys.PRODUCE
                 || !age.hasQueue()
                 || !connection.hangUps.isBehindADoor()
-                || !(isLibrdkafka || (mustWait && isJava()))
+                || !client.hangsUpAtTimeout(buffer.apiVersion())
+                || !(mustWait || client.resendsInOrder(buffer.apiVersion()))
                 || !(ProduceHead.of(buffer.frame()) instanceof ProduceHead write && write.mayBeRepeated())) {
             return false;
         }
-        boolean hasDefaults = isLibrdkafka && write.timeoutMillis() == LIBRDKAFKA_REQUEST_MILLIS;
-        int timeoutMillis = hasDefaults ? LIBRDKAFKA_SOCKET_MILLIS : write.timeoutMillis();
+        int timeoutMillis = client.writeTimeoutMillis(write.version(), write.timeoutMillis());
         return age.mostMillis() > timeoutMillis - reserveOf(timeoutMillis)
                 && connection.hangUps.mayBeStuckBehindUnreadBytes();
     }
 
     private static int reserveOf(int timeoutMillis) {
         return Math.min(timeoutMillis / 3, COMMIT_MILLIS);
-    }
-
-    private boolean isJava() {
-        return connection.software.equals(RequestContext.JAVA_CLIENT);
     }
 
     private int cutShort(int millis, ApiRoute route, @Nullable ProduceHead started) {
@@ -139,10 +121,8 @@ final class Throttle {
         if (route.key() == ApiKeys.PRODUCE
                 && (started == null ? ProduceHead.of(buffer.frame()) : started) instanceof ProduceHead write
                 && write.mayBeRepeated()
-                && write.version() >= FIRST_SELF_THROTTLING_VERSION
-                && (isJava() || (connection.software.isEmpty() && write.version() <= LAST_UNNAMED_VERSION))) {
-            int timeoutMillis =
-                    isJava() ? write.timeoutMillis() : Math.min(write.timeoutMillis(), UNNAMED_TIMEOUT_MILLIS);
+                && connection.software.keepsToThrottleTimes(write.version())) {
+            int timeoutMillis = connection.software.writeTimeoutMillis(write.version(), write.timeoutMillis());
             long patience = timeoutMillis - 2L * reserveOf(timeoutMillis) - age.mostMillis();
             return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
         }

@@ -13,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.PartitionLocator;
-import quire.kafka.compat.ClientProfile;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -97,8 +96,9 @@ final class ForwarderWaits {
         boolean isAnyForwarding = sources.stream()
                 .anyMatch(source -> !forwarded.forwardersOf(source.topic()).isEmpty());
         // A request that has waited behind the last wait was sent before that one's delay ended.
-        boolean mayHoldBytes =
-                first.client != ClientProfile.JAVA && startNanos - lastEndNanos > NAGLES_DELAY_NANOS && isAnyForwarding;
+        boolean mayHoldBytes = first.client.mayHoldBackSmallWrites()
+                && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
+                && isAnyForwarding;
         long patienceNanos = isAnyForwarding ? FORWARDERS_PATIENCE_NANOS : OLD_LEADERS_PATIENCE_NANOS;
         return WatchedFuture.completedFuture(sources)
                 .thenComposeAsync(

@@ -162,7 +162,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
 
     /** By which its retry is known at another node, if it is one that may be forwarded. */
     long receiptFingerprint(BatchBytes present) {
-        if (!wantsAnswer || client != ClientProfile.JAVA) {
+        if (!wantsAnswer || !client.retriesSameBatch()) {
             return RetryStyle.NO_FINGERPRINT;
         }
         return sentFingerprint == RetryStyle.NO_FINGERPRINT ? present.fingerprint() : sentFingerprint;

@@ -42,7 +42,6 @@ public record TransactionApis(Broker broker) {
     private static final int LAST_ADD_FOR_CLIENTS = 3;
 
     private static final int FIRST_END_WITH_NEW_EPOCH = 5;
-    private static final int KAFKAJS_END_VERSION = 1;
 
     public List<ApiSpec> specs() {
         return List.of(
@@ -111,8 +110,7 @@ public record TransactionApis(Broker broker) {
                         context.version() >= FIRST_END_WITH_NEW_EPOCH,
                         new TransactionDesk.Origin(
                                 context.connectedNanos(),
-                                context.version() > KAFKAJS_END_VERSION
-                                        || !context.clientSoftware().isEmpty()))
+                                context.clientSoftware().repeatsEndOfTransaction(context.version())))
                 .thenApply(answer -> new EndTxnResponseData()
                         .setErrorCode(
                                 TransactionErrors.of(answer.ruling(), context).code())
