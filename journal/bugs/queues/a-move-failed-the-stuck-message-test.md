@@ -7,6 +7,8 @@
 
 **Fix.** The test writes them as one batch, which never counts as hot. Its assertion is the same.
 
+**That was wrong.** The test had found [a bug](balancing-voided-locks.md). It has its first workload again.
+
 ## Two leads that were no bugs
 
 | lead | finding |

@@ -207,6 +207,7 @@ final class ActiveController {
                     mover.requestRoomFor(routes);
                 }
             }
+            case MoveMessage.Stay stay -> mover.stays().add(stay);
             case MoveMessage.PieceReport report -> auditor.onReport(report);
             case ControlMessage.Reach(List<Member> present) ->
                 reach.onReach(node.id(), present, state.topology(), detector);

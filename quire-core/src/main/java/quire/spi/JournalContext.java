@@ -31,6 +31,9 @@ public interface JournalContext {
      */
     boolean isSetAsideWhole(OffsetRange range);
 
-    /** Completes when every part is ready. See {@link JournalPart#beforeMove}. */
-    CompletableFuture<Void> prepareMove(long pieceId);
+    /** Gives true when every part is ready. See {@link JournalPart#beforeMove}. */
+    CompletableFuture<Boolean> prepareMove(long pieceId, boolean isForBalance);
+
+    /** See {@link JournalPart#beforeSeal}. */
+    void prepareSeal(long pieceId);
 }

@@ -56,15 +56,20 @@ public interface JournalPart {
     default void onRoutedAway(Route route, boolean isLeading) {}
 
     /**
-     * The leader is about to let an open piece move, and does so once the result completes, which must be within two seconds. The
-     * move may still not happen, and it may be asked for any number of times.
+     * The leader is about to let an open piece go to another node, and does so once the result is true, which it must tell within two
+     * seconds. The move may still not happen, and it may be asked for any number of times.
+     *
+     * @param isForBalance only then may a part decline
      */
-    default CompletableFuture<Void> beforeMove(long pieceId) {
-        return WatchedFuture.completedFuture(null);
+    default CompletableFuture<Boolean> beforeMove(long pieceId, boolean isForBalance) {
+        return WatchedFuture.completedFuture(true);
     }
 
     /** The same, before a planned handover of the whole journal. */
-    default CompletableFuture<Void> beforeHandover() {
-        return WatchedFuture.completedFuture(null);
+    default CompletableFuture<Boolean> beforeHandover(boolean isForBalance) {
+        return WatchedFuture.completedFuture(true);
     }
+
+    /** The leader's log is open, and the piece's seal is appended right after any entry that this appends. It must be quick. */
+    default void beforeSeal(long pieceId) {}
 }

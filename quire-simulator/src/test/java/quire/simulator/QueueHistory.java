@@ -10,6 +10,7 @@ import quire.feature.queues.QueueStatus;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.JournalRow;
 
 /** All that one queue's workers were given and have said. It knows nothing of the queue's state but what a client can ask for. */
 final class QueueHistory {
@@ -21,11 +22,16 @@ final class QueueHistory {
         final long offset;
         final int leaderEpoch;
         final long deliveredAt;
+
+        /** See {@link QueueHistory#epochs}. Negative if its leader had been replaced already. */
+        final long epochs;
+
         long lockedAt;
         boolean isGivenUp;
         boolean isOvertaken;
 
-        Holding(long offset, int leaderEpoch, long deliveredAt) {
+        Holding(long offset, int leaderEpoch, long deliveredAt, long epochs) {
+            this.epochs = epochs;
             this.offset = offset;
             this.leaderEpoch = leaderEpoch;
             this.deliveredAt = deliveredAt;
@@ -144,7 +150,7 @@ final class QueueHistory {
         for (Holding earlier : job.holdings) {
             boolean hasSameLeader = earlier.leaderEpoch == leaderEpoch;
             require(
-                    !hasSameLeader
+                    !(hasSameLeader || earlier.epochs == epochs())
                             || earlier.isGivenUp
                             || now + SLACK >= earlier.lockedAt + settings.lockMillis() * World.MILLI,
                     offset,
@@ -152,9 +158,18 @@ final class QueueHistory {
             earlier.isOvertaken |= earlier.leaderEpoch <= leaderEpoch;
             world.reachIf(!hasSameLeader, Situation.MESSAGE_REDELIVERED_BY_A_NEW_LEADER);
         }
+        boolean isCurrent = partition.exists()
+                && partition.route().clientEpoch(partition.row().epoch()) == leaderEpoch;
         job.mayBeDead |= deliveries == settings.maxDeliveries();
-        job.holdings.add(new Holding(offset, leaderEpoch, now));
+        job.holdings.add(new Holding(offset, leaderEpoch, now, isCurrent ? epochs() : -1));
         return job.holdings.getLast();
+    }
+
+    /** It changes with any journal's leader, but not with a move. So no move alone may give a locked message to a second worker. */
+    private long epochs() {
+        return partition.cluster.topology().journals().stream()
+                .mapToLong(JournalRow::epoch)
+                .sum();
     }
 
     /** Returns what to do if it is confirmed. */

@@ -53,7 +53,12 @@ record HostedJournalContext(LocalJournal journal, Salvage salvage) implements Jo
     }
 
     @Override
-    public CompletableFuture<Void> prepareMove(long pieceId) {
-        return journal.parts().beforeMove(pieceId);
+    public CompletableFuture<Boolean> prepareMove(long pieceId, boolean isForBalance) {
+        return journal.parts().beforeMove(pieceId, isForBalance);
+    }
+
+    @Override
+    public void prepareSeal(long pieceId) {
+        journal.parts().beforeSeal(pieceId);
     }
 }

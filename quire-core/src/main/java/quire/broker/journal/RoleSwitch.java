@@ -35,6 +35,7 @@ public final class RoleSwitch {
     private @Nullable FollowerRole following;
     private long tick;
     private boolean outOfService;
+    private boolean wasRightfulLeader;
     private int epochToResign = -1;
 
     public RoleSwitch(
@@ -99,6 +100,7 @@ public final class RoleSwitch {
     void onMetadata(JournalRow newRow) {
         JournalRow before = journal.row();
         journal.update(newRow);
+        wasRightfulLeader = isRightfulLeader(before);
         boolean isNewEpoch = newRow.epoch() != before.epoch();
         if (isNewEpoch && following != null && isLedElsewhere() && newRow.isLedByMemberOf(before)) {
             handover.end();
@@ -207,9 +209,17 @@ public final class RoleSwitch {
 
     public void onYield(ControlMessage.Yield request) {
         if (leading != null && request.epoch() == journal.row().epoch()) {
-            leading.log().handOverTo(request.successor());
+            leading.log().handOverTo(request.successor(), isRightfulLeader(journal.row()));
             settleSoon.run();
         }
+    }
+
+    /** Whether it is neither standing in for another node nor about to lose its replica. Only balancing asks such a leader to yield. */
+    private boolean isRightfulLeader(JournalRow row) {
+        int self = journal.self().node();
+        return row.isLedBy(journal.self())
+                && row.leaving() != self
+                && (wasRightfulLeader || row.preferredLeader() == self);
     }
 
     public void onNewController() {
@@ -307,7 +317,7 @@ public final class RoleSwitch {
         boolean offDuty =
                 topology.conditionOf(self).holdsUpCommits() ? !topology.takesWork(self) : !topology.mayLead(self);
         if (offDuty && context.hearsController() && journal.replicaSet().hasFitterMember()) {
-            role.log().handOverTo(JournalRow.NOBODY);
+            role.log().handOverTo(JournalRow.NOBODY, false);
         }
     }
 

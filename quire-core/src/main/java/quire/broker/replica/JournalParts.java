@@ -115,16 +115,27 @@ public final class JournalParts implements JournalPart {
     }
 
     @Override
-    public CompletableFuture<Void> beforeMove(long pieceId) {
-        return awaitAll(part -> part.beforeMove(pieceId));
+    public CompletableFuture<Boolean> beforeMove(long pieceId, boolean isForBalance) {
+        return allAgree(part -> part.beforeMove(pieceId, isForBalance));
     }
 
     @Override
-    public CompletableFuture<Void> beforeHandover() {
-        return awaitAll(JournalPart::beforeHandover);
+    public CompletableFuture<Boolean> beforeHandover(boolean isForBalance) {
+        return allAgree(part -> part.beforeHandover(isForBalance));
     }
 
-    private CompletableFuture<Void> awaitAll(Function<JournalPart, CompletableFuture<Void>> step) {
-        return WatchedFuture.allOf(Arrays.stream(all).map(step).toArray(CompletableFuture[]::new));
+    @Override
+    public void beforeSeal(long pieceId) {
+        for (JournalPart part : all) {
+            part.beforeSeal(pieceId);
+        }
+    }
+
+    private CompletableFuture<Boolean> allAgree(Function<JournalPart, CompletableFuture<Boolean>> question) {
+        return Arrays.stream(all)
+                .map(question)
+                .reduce(
+                        WatchedFuture.completedFuture(true),
+                        (soFar, next) -> soFar.thenCombine(next, Boolean::logicalAnd));
     }
 }

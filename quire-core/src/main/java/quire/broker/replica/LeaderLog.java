@@ -217,13 +217,14 @@ public final class LeaderLog implements ControlLog {
         leader.sendNews();
     }
 
-    public void handOverTo(int preferred) {
+    /** @param isForBalance whether a feature may decline */
+    public void handOverTo(int preferred, boolean isForBalance) {
         if (handoverTicksLeft == 0 && !isPreparingHandover) {
             successor = preferred;
             isPreparingHandover = true;
-            var _ = parts.beforeHandover().thenRun(() -> {
+            var _ = parts.beforeHandover(isForBalance).thenAccept(mayGo -> {
                 isPreparingHandover = false;
-                handoverTicksLeft = HANDOVER_TICKS;
+                handoverTicksLeft = mayGo ? HANDOVER_TICKS : 0;
                 settleSoon.run();
             });
         }

@@ -40,6 +40,7 @@ public final class PartitionMover {
     private final Network network;
     private final Map<Long, Ready> ready = new LinkedHashMap<>();
     private final WriterMarks marks;
+    private final Stays stays = new Stays();
     private final Set<Integer> fullNodes = new HashSet<>();
 
     public PartitionMover(ClusterState state, Network network) {
@@ -93,10 +94,10 @@ public final class PartitionMover {
         }
     }
 
-    /** Whether balancing must leave the partition with the node that leads it, because its writers may not survive a change. */
+    /** Whether balancing must leave the partition with the node that leads it, because a change would harm its writers or its workers. */
     public boolean isPinned(long partitionId) {
         return state.catalog().topicOfPartition(partitionId) instanceof Topic topic
-                && marks.keepsLeaders(topic)
+                && (marks.keepsLeaders(topic) || stays.hasPartition(partitionId))
                 && !isFleeing(partitionId);
     }
 
@@ -109,6 +110,10 @@ public final class PartitionMover {
 
     public void onWritersSeen(WritersSeen seen) {
         marks.onSeen(seen);
+    }
+
+    public Stays stays() {
+        return stays;
     }
 
     public void noteRoom(int node, boolean hasRoom) {

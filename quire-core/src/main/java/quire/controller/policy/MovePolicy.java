@@ -94,6 +94,7 @@ public final class MovePolicy implements BalancingPolicy {
     /** Does what shouldn't wait for the next second. */
     public void tick() {
         reports.tick();
+        mover.stays().tick();
         if (++tick <= PING_GAP_TICKS) {
             return;
         }
@@ -125,6 +126,7 @@ public final class MovePolicy implements BalancingPolicy {
     @Override
     public void rebalance(PendingCommit pending, boolean calm, boolean mayMovePinned) {
         Topology topology = pending.topology();
+        mover.stays().callOffHandovers(pending);
         choosePreferredLeaders(pending, calm, mayMovePinned);
         HotTargets targets = hotTargets(topology);
         evacuate(targets, topology);
@@ -195,6 +197,7 @@ public final class MovePolicy implements BalancingPolicy {
                     pending,
                     kind,
                     this::isPinned,
+                    mover.stays()::hasJournal,
                     id -> pending.topology().node(id) instanceof NodeInfo node
                             && detector.isTrusted(node)
                             && !mustNotTake(id, kind));

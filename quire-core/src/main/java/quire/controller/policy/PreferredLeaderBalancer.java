@@ -24,11 +24,17 @@ final class PreferredLeaderBalancer {
     private final PendingCommit pending;
     private final JournalKind kind;
     private final Predicate<JournalRow> isPinned;
+    private final Predicate<JournalRow> mustStay;
     private final IntPredicate mayLead;
     private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
 
     PreferredLeaderBalancer(
-            PendingCommit pending, JournalKind kind, Predicate<JournalRow> isPinned, IntPredicate mayLead) {
+            PendingCommit pending,
+            JournalKind kind,
+            Predicate<JournalRow> isPinned,
+            Predicate<JournalRow> mustStay,
+            IntPredicate mayLead) {
+        this.mustStay = mustStay;
         this.pending = pending;
         this.kind = kind;
         this.isPinned = isPinned;
@@ -108,7 +114,8 @@ final class PreferredLeaderBalancer {
 
     private List<Integer> successors(JournalRow row) {
         return pending.topology().inSyncNodes(row).stream()
-                .filter(node -> !row.isMoving() && node != row.preferredLeader() && mayLead.test(node))
+                .filter(node ->
+                        !row.isMoving() && !mustStay.test(row) && node != row.preferredLeader() && mayLead.test(node))
                 .toList();
     }
 

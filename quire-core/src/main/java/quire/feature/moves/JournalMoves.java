@@ -61,7 +61,7 @@ public final class JournalMoves implements JournalPart {
         this.toController = node::tellController;
         this.writers = new WriterReports(journal.id(), catalog, node::tellController);
         this.requests = new MoveRequests(journal, cluster, writers, node::tellController);
-        this.sealer = new PieceSealer(journal.replica(), catalog, cluster::position);
+        this.sealer = new PieceSealer(journal.replica(), catalog, cluster::position, journal::prepareSeal);
         this.source = new HandoffSource(journal, network, node::announceMove);
         this.continuer = new PieceContinuer(journal, cluster, network);
         this.repairer = new PieceRepairer(journal, cluster, sealer, source, continuer, node::tellController);

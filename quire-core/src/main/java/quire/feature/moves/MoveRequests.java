@@ -121,17 +121,17 @@ final class MoveRequests {
         return null;
     }
 
-    /** A move first waits until the features are ready for it. A jump doesn't, since writes wait for the jump. */
+    /** A move to another node first waits until the features are ready for it. A jump doesn't, since writes wait for the jump. */
     private void vouch(RequestMoves request) {
         List<Move> ready = new ArrayList<>();
         for (Move move : request.moves()) {
-            CompletableFuture<Void> prepared = move.to() != journal.id() && isMovable(move)
-                    ? journal.prepareMove(move.pieceId())
-                    : WatchedFuture.completedFuture(null);
-            if (prepared.isDone()) {
+            CompletableFuture<Boolean> mayGo = move.to() != journal.id() && !keepsLeader(move) && isMovable(move)
+                    ? journal.prepareMove(move.pieceId(), move.isForBalance())
+                    : WatchedFuture.completedFuture(true);
+            if (mayGo.getNow(false)) {
                 ready.add(move);
             } else {
-                var _ = prepared.thenRun(() -> vouch(request.epoch(), List.of(move)));
+                var _ = mayGo.thenAccept(isReady -> vouch(request.epoch(), isReady ? List.of(move) : List.of()));
             }
         }
         vouch(request.epoch(), ready);
@@ -157,9 +157,8 @@ final class MoveRequests {
 
     /** The controller looks out for the writers that it knows of. These are the ones that it may have yet to hear of. */
     private boolean wouldHarmWriters(Move move, Partition held) {
-        List<JournalRow> rows = journal.topology().journals();
         if (!move.isForBalance()
-                || (move.to() < rows.size() && rows.get(move.to()).keepsLeaderOf(journal.row()))
+                || keepsLeader(move)
                 || !(catalog.topicOfPartition(move.partitionId()) instanceof Topic topic)) {
             return false;
         }
@@ -168,6 +167,11 @@ final class MoveRequests {
             writers.onWrite(topic, TopicWriters.FRAGILE);
         }
         return topic.withWriters(writers.writersOf(topic)).keepsLeaders();
+    }
+
+    private boolean keepsLeader(Move move) {
+        List<JournalRow> rows = journal.topology().journals();
+        return move.to() < rows.size() && rows.get(move.to()).keepsLeaderOf(journal.row());
     }
 
     private boolean isRoutedHere(Move move) {

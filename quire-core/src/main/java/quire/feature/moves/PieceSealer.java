@@ -3,6 +3,7 @@ package quire.feature.moves;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quire.model.PieceIds;
 import quire.model.entry.Payload;
@@ -20,10 +21,12 @@ final class PieceSealer {
     private final ReplicaView replica;
     private final Catalog catalog;
     private final Supplier<MetadataPosition> metadata;
+    private final LongConsumer beforeSeal;
     private final Set<Long> due = new LinkedHashSet<>();
     private boolean awaitsCommit;
 
-    PieceSealer(ReplicaView replica, Catalog catalog, Supplier<MetadataPosition> metadata) {
+    PieceSealer(ReplicaView replica, Catalog catalog, Supplier<MetadataPosition> metadata, LongConsumer beforeSeal) {
+        this.beforeSeal = beforeSeal;
         this.replica = replica;
         this.catalog = catalog;
         this.metadata = metadata;
@@ -65,6 +68,7 @@ final class PieceSealer {
         List<Long> pieceIds = due.stream().limit(MAX_PER_ENTRY).toList();
         if (!pieceIds.isEmpty()) {
             awaitsCommit = true;
+            pieceIds.forEach(beforeSeal::accept);
             log.appendControl(new Payload.MetadataSeen(metadata.get()));
             log.appendControl(new Payload.SealPieces(pieceIds)).thenRun(() -> awaitsCommit = false);
         }

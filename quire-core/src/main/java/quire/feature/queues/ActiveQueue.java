@@ -344,16 +344,48 @@ final class ActiveQueue {
         }
     }
 
-    void end() {
-        if (hasEnded) {
-            return;
+    /** Appends all its changes at once, and hides each locked message until its lock ends, from whoever serves the queue next. */
+    void saveLocks() {
+        deliveries.saveLocks(led.nowMillis());
+        writer.writeNow();
+    }
+
+    /** Goes on with the workers of the same queue in the partition's previous piece, which has saved its locks. */
+    void takeOver(ActiveQueue previous) {
+        deliveries.takeLocksFrom(previous.deliveries, previous.led.nowMillis(), led.nowMillis());
+        previous.workers.forEach(this::attach);
+        line.addAll(previous.line);
+    }
+
+    /** Those that have left, or have stopped fetching from this partition, while it was between journals. */
+    void dismissAbsentWorkers() {
+        for (QueueWorker worker : List.copyOf(workers)) {
+            if (worker.hasLeft) {
+                detach(worker);
+            } else if (!worker.partitionIds.contains(route.partitionId())) {
+                stopServing(worker);
+            }
         }
+    }
+
+    void end() {
+        if (!hasEnded) {
+            suspend();
+            refuseClaims();
+        }
+    }
+
+    /** Ends it, but leaves its workers' fetches open for a successor. */
+    void suspend() {
         hasEnded = true;
         led.forget(this);
         deliveries.revokeUnsent();
         account();
         writer.refuseUnwritten();
         workers.forEach(worker -> worker.queues.remove(route.partitionId()));
+    }
+
+    void refuseClaims() {
         var refusal = new Claim.Grant(List.of(), Map.of(route.partitionId(), QueueResult.NOT_LEADER), 0);
         for (QueueWorker worker : line) {
             if (worker.claim != null) {

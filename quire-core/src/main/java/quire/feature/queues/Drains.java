@@ -1,15 +1,17 @@
 package quire.feature.queues;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import quire.model.WatchedFuture;
 
 /**
- * Stops new deliveries before a partition moves or its journal is handed over, and waits for the locks that are out. Locks don't
- * travel, and the Java client drops its acknowledgements when a leader changes, so otherwise those messages would be done twice.
+ * Stops new deliveries before a partition or its journal goes to another node, and waits for the locks that are out. Locks can't go
+ * along, since the Java client drops its acknowledgements when a leader changes. So if they outlast the wait, a change that is only
+ * for balance is declined.
  */
 final class Drains {
     /** In place of a piece's id. */
@@ -21,31 +23,57 @@ final class Drains {
     /** How long deliveries then wait for a change that may never come. */
     private static final long LINGER_MILLIS = 1500;
 
+    /** After declining, it stops no deliveries for balance for so long, however often a controller asks. */
+    private static final long REST_MILLIS = 60_000;
+
     private static final class Drain {
-        final CompletableFuture<Void> done = new WatchedFuture<>();
+        final CompletableFuture<Boolean> isDrained = new WatchedFuture<>();
+        boolean isOptional = true;
+        boolean isProlonged;
         long untilMillis;
     }
 
-    private final LongFunction<List<ActiveQueue>> queuesOf;
+    private final LongPredicate hasNoLocks;
+    private final LongConsumer resume;
     private final Map<Long, Drain> underWay = new LinkedHashMap<>();
+    private final Map<Long, Long> restsUntilMillis = new HashMap<>(0);
 
-    Drains(LongFunction<List<ActiveQueue>> queuesOf) {
-        this.queuesOf = queuesOf;
+    Drains(LongPredicate hasNoLocks, LongConsumer resume) {
+        this.hasNoLocks = hasNoLocks;
+        this.resume = resume;
     }
 
-    /** Asking again prolongs nothing, so a move that is always refused can't stop a queue for good. */
-    CompletableFuture<Void> begin(long pieceId, long nowMillis) {
-        if (underWay.get(pieceId) instanceof Drain known) {
-            return known.done;
+    /** For a change that goes ahead whatever locks are left. */
+    CompletableFuture<Boolean> force(long pieceId, long nowMillis) {
+        Drain drain = begin(pieceId, nowMillis);
+        drain.isOptional = false;
+        return drain.isDrained.thenApply(_ -> true);
+    }
+
+    /** Gives true if no lock is out, and none will be until the change has had its time. */
+    CompletableFuture<Boolean> attempt(long pieceId, long nowMillis) {
+        if (underWay.get(pieceId) instanceof Drain known && known.isDrained.isDone()) {
+            // Only once, so that a change which the controller always refuses can't stop a queue for good.
+            if (known.isProlonged || !known.isDrained.join()) {
+                return WatchedFuture.completedFuture(false);
+            }
+            known.isProlonged = true;
+            known.untilMillis = nowMillis + LINGER_MILLIS;
         }
-        if (queuesOf.apply(pieceId).isEmpty()) {
-            return WatchedFuture.completedFuture(null);
+        return restsUntilMillis.containsKey(pieceId) && !hasNoLocks.test(pieceId)
+                ? WatchedFuture.completedFuture(false)
+                : begin(pieceId, nowMillis).isDrained;
+    }
+
+    private Drain begin(long pieceId, long nowMillis) {
+        if (underWay.get(pieceId) instanceof Drain known) {
+            return known;
         }
         Drain drain = new Drain();
         drain.untilMillis = nowMillis + PATIENCE_MILLIS;
         underWay.put(pieceId, drain);
         review(pieceId, drain, nowMillis);
-        return drain.done;
+        return drain;
     }
 
     boolean holds(long pieceId) {
@@ -53,6 +81,9 @@ final class Drains {
     }
 
     void tick(long nowMillis) {
+        if (!restsUntilMillis.isEmpty()) {
+            restsUntilMillis.values().removeIf(until -> until <= nowMillis);
+        }
         if (!underWay.isEmpty()) {
             new LinkedHashMap<>(underWay).forEach((pieceId, drain) -> review(pieceId, drain, nowMillis));
         }
@@ -60,14 +91,25 @@ final class Drains {
 
     private void review(long pieceId, Drain drain, long nowMillis) {
         boolean isOverdue = nowMillis >= drain.untilMillis;
-        if (drain.done.isDone()) {
+        if (drain.isDrained.isDone()) {
             if (isOverdue) {
-                underWay.remove(pieceId);
-                queuesOf.apply(pieceId).forEach(ActiveQueue::stir);
+                end(pieceId);
             }
-        } else if (isOverdue || queuesOf.apply(pieceId).stream().allMatch(ActiveQueue::isDrained)) {
-            drain.untilMillis = nowMillis + LINGER_MILLIS;
-            drain.done.complete(null);
+            return;
         }
+        boolean isDrained = hasNoLocks.test(pieceId);
+        if (isDrained || isOverdue) {
+            drain.untilMillis = nowMillis + LINGER_MILLIS;
+            if (!isDrained && drain.isOptional) {
+                restsUntilMillis.put(pieceId, nowMillis + REST_MILLIS);
+                end(pieceId);
+            }
+            drain.isDrained.complete(isDrained);
+        }
+    }
+
+    private void end(long pieceId) {
+        underWay.remove(pieceId);
+        resume.accept(pieceId);
     }
 }

@@ -1,7 +1,9 @@
 package quire.feature.queues;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import quire.feature.moves.protocol.MoveMessage;
 import quire.feature.queues.state.Queues;
 import quire.model.JournalMessage;
 import quire.model.PieceIds;
@@ -77,10 +79,9 @@ final class JournalQueues implements JournalPart {
 
     @Override
     public void onRoutedAway(Route route, boolean isLeading) {
-        if (led != null) {
-            // A jump may have passed over some numbers.
-            int longestStep = route.offsetFloor() == 0 ? 1 : Math.min(route.piece(), PieceIds.LATER_SLOTS - 1);
-            for (int step = 1; step <= longestStep; step++) {
+        if (led != null && route.offsetFloor() != 0) {
+            // A jump may have passed over some numbers, and then no seal follows.
+            for (int step = 1; step <= Math.min(route.piece(), PieceIds.LATER_SLOTS - 1); step++) {
                 led.endQueuesOf(PieceIds.of(route.partitionId(), route.piece() - step));
             }
         }
@@ -102,12 +103,44 @@ final class JournalQueues implements JournalPart {
     }
 
     @Override
-    public CompletableFuture<Void> beforeMove(long pieceId) {
-        return led == null ? WatchedFuture.completedFuture(null) : led.drains.begin(pieceId, journal.nowMillis());
+    public CompletableFuture<Boolean> beforeMove(long pieceId, boolean isForBalance) {
+        return led == null || led.committed().of(pieceId).isEmpty()
+                ? WatchedFuture.completedFuture(true)
+                : drain(led, pieceId, isForBalance);
     }
 
     @Override
-    public CompletableFuture<Void> beforeHandover() {
-        return beforeMove(Drains.WHOLE_JOURNAL);
+    public void beforeSeal(long pieceId) {
+        if (led != null) {
+            led.beforeSeal(pieceId);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Boolean> beforeHandover(boolean isForBalance) {
+        if (!(led instanceof LedQueues leaving)) {
+            return WatchedFuture.completedFuture(true);
+        }
+        return drain(leaving, Drains.WHOLE_JOURNAL, isForBalance).thenApply(mayGo -> {
+            if (mayGo) {
+                leaving.saveLocks();
+            }
+            return mayGo;
+        });
+    }
+
+    private CompletableFuture<Boolean> drain(LedQueues queues, long pieceId, boolean isForBalance) {
+        if (!isForBalance) {
+            return queues.drains.force(pieceId, journal.nowMillis());
+        }
+        return queues.drains.attempt(pieceId, journal.nowMillis()).thenApply(mayGo -> {
+            if (!mayGo && node.context.cluster().versions().allows(3)) {
+                List<Long> partitionIds =
+                        pieceId == Drains.WHOLE_JOURNAL ? List.of() : List.of(PieceIds.partitionOf(pieceId));
+                node.context.tellController(
+                        new MoveMessage.Stay(journal.id(), journal.row().epoch(), partitionIds));
+            }
+            return mayGo;
+        });
     }
 }

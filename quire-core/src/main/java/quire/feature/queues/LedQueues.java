@@ -28,7 +28,8 @@ import quire.spi.PieceView;
 final class LedQueues {
     final QueueNode node;
     final QueueBudget budget;
-    final Drains drains = new Drains(this::queuesOf);
+    final Drains drains =
+            new Drains(this::hasNoLocks, pieceId -> queuesOf(pieceId).forEach(ActiveQueue::stir));
 
     private final JournalContext journal;
     private final Long2ObjectLinkedOpenHashMap<List<ActiveQueue>> byPiece = new Long2ObjectLinkedOpenHashMap<>();
@@ -104,7 +105,7 @@ final class LedQueues {
         return QueueResult.NO_QUEUE;
     }
 
-    private ActiveQueue activate(Route route, QueueState state) {
+    ActiveQueue activate(Route route, QueueState state) {
         if (find(route.pieceId(), state.group()) instanceof ActiveQueue known) {
             return known;
         }
@@ -130,6 +131,31 @@ final class LedQueues {
         return pieceId == Drains.WHOLE_JOURNAL
                 ? byPiece.values().stream().flatMap(List::stream).toList()
                 : byPiece.getOrDefault(pieceId, List.of());
+    }
+
+    private boolean hasNoLocks(long pieceId) {
+        return queuesOf(pieceId).stream().allMatch(ActiveQueue::isDrained)
+                && !(pieceId == Drains.WHOLE_JOURNAL && node.localMoves.involves(this));
+    }
+
+    /** Just before another node takes the journal over. */
+    void saveLocks() {
+        queuesOf(Drains.WHOLE_JOURNAL).forEach(ActiveQueue::saveLocks);
+    }
+
+    /** The piece's queues go on in its successor: with their locks if this node leads that too. */
+    void beforeSeal(long pieceId) {
+        List<ActiveQueue> leaving = queuesOf(pieceId);
+        if (leaving.isEmpty()) {
+            return;
+        }
+        leaving.forEach(ActiveQueue::saveLocks);
+        if (node.catalog().routeOf(PieceIds.partitionOf(pieceId)) instanceof Route next
+                && node.ledQueuesOf(next.journal()) instanceof LedQueues target) {
+            node.localMoves.begin(next, this, target, leaving);
+        } else {
+            endQueuesOf(pieceId);
+        }
     }
 
     void forget(ActiveQueue queue) {
@@ -174,6 +200,11 @@ final class LedQueues {
     }
 
     void onApplied(Payload payload) {
+        if (payload instanceof Payload.SealPieces(var ids)) {
+            ids.forEach(pieceId -> node.localMoves.onSealed(this, PieceIds.partitionOf(pieceId)));
+        } else if (payload instanceof Payload.ContinuePieces(var handoffs)) {
+            handoffs.forEach(handoff -> node.localMoves.onContinued(this, handoff.route()));
+        }
         if (byPiece.isEmpty()) {
             return;
         }
@@ -218,5 +249,6 @@ final class LedQueues {
 
     void end() {
         queuesOf(Drains.WHOLE_JOURNAL).forEach(ActiveQueue::end);
+        node.localMoves.onLeadershipEnded(this);
     }
 }

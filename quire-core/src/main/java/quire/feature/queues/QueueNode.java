@@ -21,6 +21,7 @@ final class QueueNode {
     final NodeContext context;
     final WorkerIsolation isolation;
     final QueueCounters counters = new QueueCounters();
+    final LocalMoves localMoves = new LocalMoves();
 
     // Apart, so that a dead-letter topic or a bucket which doesn't answer holds up nothing else.
     final Errands sweeps = new Errands();
@@ -52,6 +53,12 @@ final class QueueNode {
 
     double heapFullness(HeapRoom.Use use, int journal) {
         return context.service(HeapRoom.class).fullness(use, journal);
+    }
+
+    /** Null unless this node leads the journal. */
+    @Nullable
+    LedQueues ledQueuesOf(int journal) {
+        return context.part(journal, JournalQueues.class) instanceof JournalQueues part ? part.led() : null;
     }
 
     int leaderOf(int journal) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
@@ -50,6 +49,7 @@ public final class QueueService implements QueueDesk {
     @Override
     public void tick() {
         node.isolation.tick();
+        node.localMoves.tick();
     }
 
     /** Any thread may call it. */
@@ -63,7 +63,7 @@ public final class QueueService implements QueueDesk {
                 () -> {
                     List<Map.Entry<String, QueueStatus>> queues = new ArrayList<>();
                     for (Route route : routes) {
-                        if (ledQueuesOf(route) instanceof LedQueues led && led.serves(route)) {
+                        if (node.ledQueuesOf(route.journal()) instanceof LedQueues led && led.serves(route)) {
                             led.committed().of(route.pieceId()).stream()
                                     .filter(queue -> queue.stage() == QueueStage.STARTED)
                                     .forEach(queue -> queues.add(Map.entry(
@@ -147,18 +147,19 @@ public final class QueueService implements QueueDesk {
     }
 
     private QueueResult attach(QueueWorker worker, long partitionId) {
-        return node.catalog().routeOf(partitionId) instanceof Route route && ledQueuesOf(route) instanceof LedQueues led
+        return node.catalog().routeOf(partitionId) instanceof Route route
+                        && node.ledQueuesOf(route.journal()) instanceof LedQueues led
                 ? led.attach(worker, route)
                 : QueueResult.NOT_LEADER;
     }
 
-    private @Nullable LedQueues ledQueuesOf(Route route) {
-        return context.part(route.journal(), JournalQueues.class) instanceof JournalQueues part ? part.led() : null;
-    }
-
     @Override
     public void amend(QueueWorker worker, Claim.Loan loan, List<OffsetGaps.Gap> empty, long unsentOffset) {
-        context.engine().execute(() -> amendNow(worker, loan, empty, unsentOffset));
+        whenSettled(loan.route().partitionId(), () -> amendNow(worker, loan, empty, unsentOffset));
+    }
+
+    private void whenSettled(long partitionId, Runnable action) {
+        context.engine().execute(() -> node.localMoves.whenSettled(partitionId, action));
     }
 
     private static void amendNow(QueueWorker worker, Claim.Loan loan, List<OffsetGaps.Gap> empty, long unsentOffset) {
@@ -173,7 +174,7 @@ public final class QueueService implements QueueDesk {
     public CompletableFuture<QueueResult> acknowledge(
             QueueWorker worker, long partitionId, List<Acknowledgement> acknowledgements) {
         CompletableFuture<QueueResult> result = new WatchedFuture<>();
-        context.engine().execute(() -> {
+        whenSettled(partitionId, () -> {
             if (worker.queues.get(partitionId) instanceof ActiveQueue queue) {
                 node.isolation.noteVerdictOf(worker);
                 queue.verdicts.take(worker, acknowledgements, result);
@@ -187,7 +188,7 @@ public final class QueueService implements QueueDesk {
     private QueueResult refusalOfStranger(
             QueueWorker worker, long partitionId, List<Acknowledgement> acknowledgements) {
         if (!(node.catalog().routeOf(partitionId) instanceof Route route
-                && ledQueuesOf(route) instanceof LedQueues led
+                && node.ledQueuesOf(route.journal()) instanceof LedQueues led
                 && led.serves(route))) {
             return QueueResult.NOT_LEADER;
         }

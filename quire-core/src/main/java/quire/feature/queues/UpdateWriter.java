@@ -54,6 +54,14 @@ final class UpdateWriter {
                 .thenAccept(write::finish);
     }
 
+    /** Without waiting for the tenant's turn, since the log is about to close for this queue. */
+    void writeNow() {
+        if (isDue() && queue.led.log().isOpen()) {
+            var write = new Write();
+            var _ = queue.led.log().appendControl(write.takeTurn().getFirst()).thenAccept(write::finish);
+        }
+    }
+
     private final class Write {
         private @Nullable List<CompletableFuture<QueueResult>> carried;
 

@@ -152,8 +152,7 @@ class QueuesTest extends TenantWithQueues {
             // If a poll began just as that job arrived, the client goes on fetching until it has another.
             send("bulk", List.of("spare"));
             List<String> jobs = numbered(10_000);
-            // Writes that trickle in would turn the partition hot, and its move would free the stuck job's lock.
-            sendAsOneBatch("bulk", jobs, "none");
+            send("bulk", jobs);
 
             try (var workers = accepting(3, "bulk")) {
                 workers.awaitAll(jobs);

@@ -6,6 +6,7 @@ import quire.feature.moves.protocol.MoveMessage.Handoffs;
 import quire.feature.moves.protocol.MoveMessage.PieceReport;
 import quire.feature.moves.protocol.MoveMessage.ReadyToMove;
 import quire.feature.moves.protocol.MoveMessage.RequestMoves;
+import quire.feature.moves.protocol.MoveMessage.Stay;
 import quire.feature.moves.protocol.MoveMessage.WantHandoffs;
 import quire.feature.moves.protocol.MoveMessage.WritersSeen;
 import quire.model.codec.ByteReader;
@@ -65,7 +66,12 @@ public final class MoveKinds {
                     (m, out) -> out.int32(m.journal())
                             .list(m.fragile(), (topic, o) -> o.int64(topic))
                             .list(m.idempotent(), (topic, o) -> o.int64(topic)),
-                    in -> new WritersSeen(in.int32(), in.list(ByteReader::int64), in.list(ByteReader::int64)));
+                    in -> new WritersSeen(in.int32(), in.list(ByteReader::int64), in.list(ByteReader::int64)))
+            .add(
+                    127,
+                    Stay.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).list(m.partitionIds(), (id, o) -> o.int64(id)),
+                    in -> new Stay(in.int32(), in.int32(), in.list(ByteReader::int64)));
 
     private MoveKinds() {}
 }

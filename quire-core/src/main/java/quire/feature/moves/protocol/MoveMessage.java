@@ -50,6 +50,19 @@ public sealed interface MoveMessage extends JournalMessage {
         }
     }
 
+    /**
+     * The leader of this epoch has declined a change for balance, since it would have voided workers' locks.
+     *
+     * @param partitionIds those that were to go to another node, or empty if that was the whole journal
+     */
+    @Since(3)
+    record Stay(int journal, int epoch, List<Long> partitionIds) implements MoveMessage, ToController {
+        @Override
+        public Lane lane() {
+            return Lane.CONTROL;
+        }
+    }
+
     /** The numbers of topics that have had such writers in this journal, which the catalog doesn't show yet. */
     record WritersSeen(int journal, List<Long> fragile, List<Long> idempotent) implements MoveMessage, ToController {
         @Override

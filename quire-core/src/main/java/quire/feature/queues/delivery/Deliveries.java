@@ -246,7 +246,9 @@ public final class Deliveries {
                                         0),
                                 false,
                                 nowMillis);
-                    case RENEW -> locked.renew(run, nowMillis + settings.lockMillis());
+                    case RENEW ->
+                        locked.keepUntil(
+                                run, Math.max(run.value().expiryMillis(nowMillis), nowMillis + settings.lockMillis()));
                 }
             }
         }
@@ -314,6 +316,31 @@ public final class Deliveries {
     /** This leader has no say any more, so what is locked and not yet sent must never be. */
     public void revokeUnsent() {
         locked.runs().forEach(run -> run.value().lease().revoke());
+    }
+
+    /**
+     * Records each lock as a wait that ends when the lock does, for a leader that won't know of it. The locks themselves stay. The
+     * delivery isn't counted, since the message isn't to blame if its acknowledgement is lost.
+     */
+    public void saveLocks(long nowMillis) {
+        revokeUnsent();
+        for (OffsetMap.Run<Lock> run : locked.runs()) {
+            Lock lock = run.value();
+            if (lock.lease().wasSent()) {
+                changes.add(new Range(
+                        run.from(), run.to(), Fate.AVAILABLE, lock.deliveries() - 1, lock.expiryMillis(nowMillis)));
+            }
+        }
+    }
+
+    /** Turns the waits that the other has {@linkplain #saveLocks saved} back into locks. The two go by different journals' clocks. */
+    public void takeLocksFrom(Deliveries other, long otherNowMillis, long nowMillis) {
+        for (OffsetMap.Run<Lock> run : other.locked.runs()) {
+            if (run.value().lease().wasSent()) {
+                removeUnlocked(run.from(), run.to());
+                locked.keepUntil(run, run.value().expiryMillis(otherNowMillis) - otherNowMillis + nowMillis);
+            }
+        }
     }
 
     /** Ends the locks and the waits that are due. Returns how many locks have run out. */

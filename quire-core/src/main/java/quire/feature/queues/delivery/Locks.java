@@ -6,12 +6,14 @@ import quire.feature.queues.state.OffsetMap;
 
 /** The messages of one queue that workers hold. Each method that removes locks returns them, in order. */
 final class Locks {
-    /** @param renewedUntilMillis 0 until it is renewed */
-    record Lock(Lease lease, int deliveries, long renewedUntilMillis) {
+    /** @param untilMillis {@link #WITH_ITS_LEASE} until it is renewed, or comes from another journal */
+    record Lock(Lease lease, int deliveries, long untilMillis) {
         long expiryMillis(long nowMillis) {
-            return Math.max(renewedUntilMillis, lease.expiryMillis(nowMillis));
+            return untilMillis == WITH_ITS_LEASE ? lease.expiryMillis(nowMillis) : untilMillis;
         }
     }
+
+    private static final long WITH_ITS_LEASE = Long.MIN_VALUE;
 
     private final OffsetMap<Lock> locked = new OffsetMap<>();
     private long expiryMillis = Deliveries.NEVER;
@@ -34,13 +36,14 @@ final class Locks {
     }
 
     void add(long from, long to, Lease lease, int deliveries) {
-        locked.add(from, to, new Lock(lease, deliveries, 0));
+        locked.add(from, to, new Lock(lease, deliveries, WITH_ITS_LEASE));
         expiryMillis = Math.min(expiryMillis, lease.earliestExpiryMillis());
     }
 
-    void renew(OffsetMap.Run<Lock> run, long untilMillis) {
+    void keepUntil(OffsetMap.Run<Lock> run, long untilMillis) {
         locked.add(
                 run.from(), run.to(), new Lock(run.value().lease(), run.value().deliveries(), untilMillis));
+        expiryMillis = Math.min(expiryMillis, untilMillis);
     }
 
     boolean isAnyHeldBy(Object worker) {

@@ -18,6 +18,7 @@ import quire.feature.queues.delivery.Deliveries;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.model.WatchedFuture;
+import quire.model.metadata.Route;
 
 /** The acknowledgements in one ShareFetch or ShareAcknowledge request, and what became of each partition's. */
 final class SentAcknowledgements {
@@ -122,8 +123,8 @@ final class SentAcknowledgements {
         Map<PartitionRef, CompletableFuture<QueueResult>> pending = new LinkedHashMap<>(2);
         valid.forEach((partition, runs) -> {
             Location location = whereabouts.locate(partition);
-            if (location instanceof Location.Here here) {
-                pending.put(partition, desk.acknowledge(worker, here.route().partitionId(), runs));
+            if (whereabouts.routeForAcknowledging(partition, location) instanceof Route route) {
+                pending.put(partition, desk.acknowledge(worker, route.partitionId(), runs));
             } else {
                 results.put(partition, location.error());
             }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Loop;
+import quire.model.metadata.Route;
 
 /** Where one request's partitions are, once this node has done what it briefly can to find out. */
 record Whereabouts(PartitionLocator view, boolean isSynced) {
@@ -44,5 +46,13 @@ record Whereabouts(PartitionLocator view, boolean isSynced) {
         return location instanceof Location.Unknown unknown
                 ? new Location.Elsewhere(unknown.errorAfterSync(isSynced))
                 : location;
+    }
+
+    /** Null unless the partition is here or on its way here. The engine holds acknowledgements while it moves between this node's journals. */
+    @Nullable
+    Route routeForAcknowledging(PartitionRef partition, Location location) {
+        return location instanceof Location.Here here
+                ? here.route()
+                : view.routeIfExpectedHere(partition, PartitionLocator.NO_EPOCH);
     }
 }
