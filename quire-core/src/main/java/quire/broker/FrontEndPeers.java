@@ -16,7 +16,7 @@ public interface FrontEndPeers extends ClusterView {
         return askFrontEnd(node, question, 0);
     }
 
-    /** The same, but it waits so long while the question crosses a full link, or is being worked on. It needs cluster version 2. */
+    /** The same, but it waits so long while the question crosses a full link, or is being worked on.  */
     default CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question, int timeoutMillis) {
         return WatchedFuture.completedFuture(Optional.empty());
     }

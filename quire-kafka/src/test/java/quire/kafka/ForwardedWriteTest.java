@@ -36,7 +36,6 @@ class ForwardedWriteTest {
 
     @BeforeEach
     void moveThePartition() {
-        oldLeader.broker.change(new Change.FinaliseVersion(2));
         oldLeader.broker.createTopic(ALARMS, 1);
         oldLeader.broker.addNode(OTHER_NODE, newLeader.port);
         oldLeader.broker.setLeader(0, OTHER_NODE);
@@ -121,21 +120,6 @@ class ForwardedWriteTest {
         MESSAGES.forEach(this::send);
 
         assertThat(storedOnceAllIsServed()).isEqualTo(MESSAGES);
-    }
-
-    @Test
-    void nothingIsGatheredForALeaderThatMayBeOfAnEarlierRelease() {
-        try (var upgraded = new TestServer(4 << 20);
-                var client = new RawClient(upgraded.port)) {
-            upgraded.broker.createTopic(ALARMS, 1);
-            upgraded.broker.addNode(OTHER_NODE, newLeader.port);
-            upgraded.broker.setLeader(0, OTHER_NODE);
-            upgraded.broker.otherFrontEnd = newLeader.broker.ownFrontEnd;
-
-            send(client, "lost");
-
-            assertThat(client.isClosedByServer()).isTrue();
-        }
     }
 
     private static CompletableFuture<byte[]> declined() {

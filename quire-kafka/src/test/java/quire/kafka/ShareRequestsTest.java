@@ -21,8 +21,6 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -225,16 +223,13 @@ class ShareRequestsTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void partitionThatIsAddedAfterTheFirstWorkerIsReadFromItsBeginning(int clusterVersion) {
-        node.broker.change(new Change.FinaliseVersion(clusterVersion));
+    @Test
+    void partitionThatIsAddedAfterTheFirstWorkerIsReadFromItsBeginning() {
         checkStartOfAddedPartition(true);
     }
 
     @Test
     void partitionThatWasAddedBeforeAResetLeftItOutStartsWhereTheSettingSays() {
-        node.broker.change(new Change.FinaliseVersion(2));
         checkStartOfAddedPartition(false);
     }
 
@@ -258,10 +253,8 @@ class ShareRequestsTest {
                         grown.partitionId(1), QueueOrder.Verb.START, hadWorkers ? 0 : QueueOrder.LATEST));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void partitionThatIsAddedBetweenAResetAndTheFirstWorkerIsReadFromItsBeginning(int clusterVersion) {
-        node.broker.change(new Change.FinaliseVersion(clusterVersion));
+    @Test
+    void partitionThatIsAddedBetweenAResetAndTheFirstWorkerIsReadFromItsBeginning() {
         SecureServer.commit(client, "acme.first", jobs);
         ask(ShareRequests.about(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, GROUP, "acme.jobs", id));
         Topic grown = jobs.withJournals(new int[2]).numberedFrom(1, 1000);

@@ -130,9 +130,11 @@ final class GroupCalls implements AutoCloseable {
         return queues;
     }
 
-    /** A share group's. Empty if its coordinator is of a release that doesn't tell. */
-    Optional<String> fullName(String group) throws InterruptedException {
-        return queueDetails(group).flatMap(QueueDetails::fullNameIn);
+    /** A share group's. */
+    String fullName(String group) throws InterruptedException {
+        return queueDetails(group)
+                .flatMap(QueueDetails::fullNameIn)
+                .orElseThrow(() -> new GroupIdNotFoundException("there is no share group " + group));
     }
 
     private Optional<DescribeShareGroupOffsetsResponseGroup> queueDetails(String group) throws InterruptedException {

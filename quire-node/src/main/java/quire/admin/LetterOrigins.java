@@ -10,8 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.jspecify.annotations.Nullable;
 import quire.kafka.api.queue.DeadLetterHeaders;
 import quire.kafka.batch.RecordFields;
 import quire.kafka.batch.StoredRecords;
@@ -22,9 +20,8 @@ import quire.model.metadata.Topic;
  * Finds where a group's dead letters came from. A letter may have short names and this login full ones, or the other way round.
  *
  * @param group as this login names it
- * @param fullGroup null if its coordinator's release doesn't tell
  */
-record LetterOrigins(String group, @Nullable String fullGroup) {
+record LetterOrigins(String group, String fullGroup) {
     private static final Set<String> WANTED = Set.of(
             DeadLetterHeaders.GROUP,
             DeadLetterHeaders.TOPIC,
@@ -35,7 +32,7 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
     /** More than any name has. */
     private static final int MAX_TEXT_BYTES = 2048;
 
-    /** @param partition by its full name, or as this login names it if that is unknown */
+    /** @param partition by its full name */
     record Origin(TopicPartition partition, boolean wasAborted) {}
 
     /** Empty unless the present record is one of the group's letters. */
@@ -54,14 +51,6 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
     }
 
     private Optional<String> fullNameOf(String topic, String namedGroup, boolean isMarkedShort) {
-        if (fullGroup == null) {
-            if (namedGroup.endsWith("." + group) || group.endsWith("." + namedGroup)) {
-                throw new UnsupportedVersionException(
-                        "letters of %s can't be told from this group's until its coordinator is upgraded"
-                                .formatted(namedGroup));
-            }
-            return Optional.of(topic).filter(_ -> namedGroup.equals(group));
-        }
         Namespace letters = isMarkedShort || !shortNames().contains(namedGroup) ? shortNames() : Namespace.FULL;
         return Optional.of(letters.toFull(topic))
                 .filter(_ -> letters.toFull(namedGroup).equals(fullGroup));
@@ -82,7 +71,7 @@ record LetterOrigins(String group, @Nullable String fullGroup) {
     }
 
     private Namespace shortNames() {
-        return fullGroup == null ? Namespace.FULL : Namespace.shortNamesOf(Topic.tenantOf(fullGroup));
+        return Namespace.shortNamesOf(Topic.tenantOf(fullGroup));
     }
 
     private static Map<String, String> postmarkOf(StoredRecords letter) {

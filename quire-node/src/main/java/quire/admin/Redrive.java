@@ -123,7 +123,7 @@ public final class Redrive {
         }
         LetterOrigins origins;
         try (var calls = new GroupCalls(admin, clients)) {
-            origins = new LetterOrigins(group, calls.fullName(group).orElse(null));
+            origins = new LetterOrigins(group, calls.fullName(group));
         }
         Namespace ownNames = origins.ownNames();
         for (QueueReport.OfPartition queue : report.partitions()) {

@@ -40,7 +40,7 @@ final class RedriveLedger implements AutoCloseable {
     private static final String INSTANCE = "redrive";
     private static final int SESSION_MILLIS = 60_000;
 
-    /** The last version in which a commit can ask never to expire, as it must of a coordinator of 0.2.0. */
+    /** The last version in which a commit can ask never to expire. */
     private static final short COMMIT_VERSION = 4;
 
     private static final Duration FOR_EVER = Duration.ofDays(100 * 365);

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * redrive TOPIC-ID [step=PRODUCER,FROM,TO] [full] [TOPIC: PARTITION=OFFSET ...]...
  * </pre>
  *
- * <p>Logins of both styles share it, so its names are full ones, and say so. Only a coordinator of 0.2.0 doesn't tell what those are.
+ * <p>Logins of both styles share it, so its names are full ones, and say so.
  */
 final class RedrivePlace {
     /** In place of a partition. */
@@ -69,10 +68,6 @@ final class RedrivePlace {
 
     private void parse(String text, Set<String> knownTopics) {
         boolean hasFullNames = text.contains(FULL_NAMES);
-        if (hasFullNames && origins.fullGroup() == null) {
-            throw new UnsupportedVersionException(
-                    "kept letters can't be found until the group's coordinator is upgraded");
-        }
         String topic = "";
         for (Matcher part = PART.matcher(text); part.find(); ) {
             if (part.group(1) != null) {
@@ -93,7 +88,7 @@ final class RedrivePlace {
         if (step != null) {
             text.append(" step=" + step.producerId() + "," + step.from() + "," + step.to());
         }
-        if (!exceptions.isEmpty() && origins.fullGroup() != null) {
+        if (!exceptions.isEmpty()) {
             text.append(FULL_NAMES.stripTrailing());
         }
         String topic = "";

@@ -233,7 +233,7 @@ final class BackupWorkload implements Workload {
                             .removeIf(key -> key.endsWith(run.object().key())));
         }
         restored.runFor(ofSeconds(2));
-        Remains.takeOver(restored, cluster.blueprint.extras.firstVersion());
+        Remains.takeOver(restored);
         BucketSettings settings = requireNonNull(restored.blueprint.bucket);
         restored.runFor(ofMillis(Timetable.of(settings).passMillis() + 2 * settings.backupMillis()));
         readAll(restored).forEach((id, now) -> {

@@ -6,7 +6,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.controller.placement.PoolLayout;
 import quire.model.metadata.Build;
-import quire.model.metadata.Versions;
 import quire.spi.BucketSettings;
 import quire.storage.StoreConfig;
 
@@ -130,9 +129,9 @@ public final class Blueprint {
         return this;
     }
 
-    /** Its cluster version stays the first. */
+    /** Its nodes run the last release, and so it stays at that release's cluster version. */
     public Blueprint unfinalised() {
-        build = new Build("first", Versions.FIRST, Versions.FIRST);
+        build = new Build("last", 2, 2);
         return this;
     }
 

@@ -9,11 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
-import quire.model.entry.SealedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
-import quire.model.metadata.Topic;
-import quire.model.metadata.Versions;
 import quire.partition.JournalState;
 
 /**
@@ -100,27 +97,6 @@ final class CompactionWorkload implements Workload {
         return state.machine(Queues.TYPE).of(partition.route().pieceId()).stream();
     }
 
-    /** An upgraded leader spares an added partition if the first one has a group that it lacks, or a leader too old to say. */
-    private boolean mayAwaitAGroup(SimulatedPartition partition) {
-        Topic topic = partition.topic();
-        SimulatedPartition first = cluster.partition(topic.partitionId(0));
-        return topic.indexOf(partition.id()) >= topic.firstPartitionCount()
-                && hasUpgradedLeader(partition)
-                && first.isServed()
-                && (!hasUpgradedLeader(first)
-                        || queuesOf(first)
-                                .anyMatch(theirs -> queuesOf(partition)
-                                        .noneMatch(own -> own.group().equals(theirs.group()))));
-    }
-
-    private boolean hasUpgradedLeader(SimulatedPartition partition) {
-        return cluster.consensus
-                        .committed()
-                        .versions()
-                        .newestOf(partition.leader().id())
-                > Versions.FIRST;
-    }
-
     /** The first offset that some queue has yet to finish. */
     private long firstJobOf(SimulatedPartition partition) {
         return queuesOf(partition)
@@ -134,30 +110,6 @@ final class CompactionWorkload implements Workload {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /**
-     * That version has no entries with which to clean around a job, or to reserve its queue or give it up. A pass takes whole batches and whole
-     * earlier pieces, and doesn't end on an aborted message.
-     */
-    private long cleanableEndAtFirstVersion(SimulatedPartition partition) {
-        PartitionHistory history = partition.history;
-        if (mayAwaitAGroup(partition)) {
-            return 0;
-        }
-        long job = firstJobOf(partition);
-        if (job >= history.nextOffset()) {
-            return history.nextOffset();
-        }
-        long end = partition.earlierPieces().stream()
-                .filter(row -> row.endOffset() > job)
-                .mapToLong(SealedPiece::startOffset)
-                .findFirst()
-                .orElse(history.startOfBatchAt(job));
-        while (history.transactions.isAborted(end - 1)) {
-            end--;
-        }
-        return end;
-    }
-
     private Optional<String> uncleaned(SimulatedPartition partition) {
         CleanupPolicy policy = partition.topic().cleanup();
         PartitionHistory history = partition.history;
@@ -165,11 +117,7 @@ final class CompactionWorkload implements Workload {
         if (!policy.compacts() || !partition.keepsPromises()) {
             return Optional.empty();
         }
-        boolean isFirstVersion = cluster.clusterVersion() == Versions.FIRST;
-        if (isFirstVersion && !partition.isServed()) {
-            return Optional.of(partition + " isn't served");
-        }
-        long end = isFirstVersion ? cleanableEndAtFirstVersion(partition) : history.nextOffset();
+        long end = history.nextOffset();
         if (policy.maxLagMillis() <= LONGEST_WAIT_MILLIS && history.uncleanedOffset() < end) {
             return Optional.of(partition + " isn't cleaned beyond offset " + history.uncleanedOffset());
         }

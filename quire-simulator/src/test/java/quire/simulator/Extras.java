@@ -5,15 +5,11 @@ package quire.simulator;
  *
  * @param checksAfterLosses whether the {@link AfterLossWatch} is on, and producers start afresh after a loss
  * @param allFeatures moves, a bucket with backups, compaction, queues, transactions and reads from followers, all at once
- * @param firstVersion whether the cluster starts at the first cluster version
+ * @param lastRelease whether the cluster starts at the last release's cluster version
  * @param earlyLoss whether a journal loses acknowledged messages before the usual faults begin
  */
 record Extras(
-        boolean checksAfterLosses,
-        boolean allFeatures,
-        boolean largeMessages,
-        boolean firstVersion,
-        boolean earlyLoss) {
+        boolean checksAfterLosses, boolean allFeatures, boolean largeMessages, boolean lastRelease, boolean earlyLoss) {
     static final long FIRST_SEED = 10_000_001;
     static final Extras NONE = new Extras(false, false, false, false, false);
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.tiering.backup.FirstVersionBackups;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -50,11 +51,11 @@ class RestorePlanTest {
         return SimulatedCluster.withNodes(3).seed(seed).bucket(SETTINGS).start();
     }
 
-    private static SimulatedCluster startAtVersion(int version) {
-        Blueprint blueprint = SimulatedCluster.withNodes(3).bucket(SETTINGS);
-        SimulatedCluster cluster = (version == 1 ? blueprint.unfinalised() : blueprint).start();
-        assertThat(cluster.clusterVersion() == 1).isEqualTo(version == 1);
-        return cluster;
+    private static Remains remainsAtVersion(int version, SimulatedCluster old) {
+        if (version == 1) {
+            FirstVersionBackups.rewrite(old.bucket().objects(), old.node(0).bucketKey);
+        }
+        return Remains.of(old);
     }
 
     private void write(SimulatedPartition partition) {
@@ -211,7 +212,7 @@ class RestorePlanTest {
     @ParameterizedTest
     @CsvSource({"1, delete", "2, delete", "1, 'compact,delete'", "2, 'compact,delete'"})
     void deletedRecordsAreNotTakenForThoseThatASizeLimitLetGo(int version, String policy) {
-        SimulatedCluster old = startAtVersion(version);
+        SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createTopic(
                         "shop.orders", 1, Map.of("cleanup.policy", policy, "retention.bytes", "1000000"))
                 .getFirst();
@@ -222,7 +223,7 @@ class RestorePlanTest {
         deleteRecords(orders, 10);
         writeFor(2 * PERIOD_MILLIS, full);
 
-        Remains remains = Remains.of(old);
+        Remains remains = remainsAtVersion(version, old);
         List<String> missing = remains.restore(
                         remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
                 .missing();
@@ -345,7 +346,7 @@ class RestorePlanTest {
 
     @Test
     void aTopicThatIsMadeAndDeletedBetweenTwoBackupsIsNamed() {
-        SimulatedCluster old = withAShortLivedTopic(2, false);
+        SimulatedCluster old = withAShortLivedTopic(false);
 
         assertThatThrownBy(() -> restore(old, OptionalLong.empty())).hasMessageContaining("may be missing");
     }
@@ -353,22 +354,23 @@ class RestorePlanTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, true"})
     void noRestoreVouchesForAShortLivedTopicWhoseDeletionNoManifestLists(int version, boolean restarts) {
-        Remains remains = Remains.of(withAShortLivedTopic(version, restarts));
+        Remains remains = remainsAtVersion(version, withAShortLivedTopic(restarts));
 
         assertComplete(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll));
     }
 
     @Test
     void aSmallDeletionJustShortOfTheSizeLimitIsNamedThoughItsLeaderHasRestartedSince() {
-        assertASmallDeletionIsNamed(start(1));
+        assertASmallDeletionIsNamed(2);
     }
 
     @Test
     void aSmallDeletionJustShortOfTheSizeLimitIsNamedInBackupsOfTheFirstVersion() {
-        assertASmallDeletionIsNamed(startAtVersion(1));
+        assertASmallDeletionIsNamed(1);
     }
 
-    private void assertASmallDeletionIsNamed(SimulatedCluster old) {
+    private void assertASmallDeletionIsNamed(int version) {
+        SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createTopic("shop.orders", 1, Map.of("retention.bytes", "30000"))
                 .getFirst();
         writeFor(2 * PERIOD_MILLIS, orders);
@@ -381,7 +383,7 @@ class RestorePlanTest {
         old.bucket().refuse(key -> key.contains("/catalog/"));
         old.runFor(ofMillis(3 * PERIOD_MILLIS));
 
-        Remains remains = Remains.of(old);
+        Remains remains = remainsAtVersion(version, old);
         assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
                         .missing())
                 .singleElement()
@@ -397,8 +399,8 @@ class RestorePlanTest {
         cluster.awaitPreferredLeaders();
     }
 
-    private SimulatedCluster withAShortLivedTopic(int version, boolean restarts) {
-        SimulatedCluster old = startAtVersion(version);
+    private SimulatedCluster withAShortLivedTopic(boolean restarts) {
+        SimulatedCluster old = start(1);
         SimulatedPartition other = old.createPartition("shop.other");
         writeFor(2 * PERIOD_MILLIS, other);
         old.bucket().refuse(key -> key.startsWith("backup/"));
@@ -490,14 +492,14 @@ class RestorePlanTest {
 
     @Test
     void theStatedTimeIsTrueLongAfterBackupsWereMadeByClocksThatWereAheadAndUnchecked() {
-        SimulatedCluster old = startAtVersion(1);
+        SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createPartition("shop.orders");
         for (int i = 0; i < 3; i++) {
             old.node(i).readsBucketsClock = false;
             old.node(i).clockAheadMillis = 20 * PERIOD_MILLIS;
         }
         writeFor(10 * PERIOD_MILLIS + 1500, orders);
-        Remains remains = Remains.of(old);
+        Remains remains = remainsAtVersion(1, old);
         SimulatedCluster fresh = remains.successor(-1);
         fresh.runFor(ofMillis(25 * PERIOD_MILLIS));
 
@@ -509,14 +511,14 @@ class RestorePlanTest {
 
     @Test
     void aDeletionIsNamedThoughAClockThatWasBehindAndUncheckedPutsItBeforeTheStatedTime() {
-        SimulatedCluster old = startAtVersion(1);
+        SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createPartition("shop.orders");
         orders.leader().readsBucketsClock = false;
         orders.leader().clockAheadMillis = -10 * PERIOD_MILLIS;
         writeFor(15 * PERIOD_MILLIS, orders);
         deleteRecords(orders, 10);
         writeFor(4 * PERIOD_MILLIS, orders);
-        Remains remains = Remains.of(old);
+        Remains remains = remainsAtVersion(1, old);
 
         Remains.Restored restored =
                 remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);

@@ -93,7 +93,7 @@ final class Schedule {
             // At the usual rates, copying them would alone take longer than a recovery may.
             blueprint.catchUpBytesPerSecond(dice.between(20_000_000, 200_000_000));
         }
-        if (extras.firstVersion()) {
+        if (extras.lastRelease()) {
             blueprint.unfinalised();
         }
     }

@@ -112,10 +112,10 @@ class TakeOverTest {
     void theMarksOfNodesThatCouldHaveGoneBackToTheLastReleaseDoNotReplaceTheOperatorsWord() {
         SimulatedCluster upgrading = SimulatedCluster.withNodes(3)
                 .bucket(Remains.of(first).settings())
-                .unfinalised()
                 .start();
         upgrading.createPartition("shop.orders");
         upgrading.runFor(ofSeconds(20));
+        upgrading.bucket().objects().keySet().removeIf(key -> key.endsWith("/finalised"));
         assertThat(upgrading.bucket().objects().keySet()).anyMatch(key -> key.contains("/node-"));
         SimulatedCluster restored = restore(upgrading);
 

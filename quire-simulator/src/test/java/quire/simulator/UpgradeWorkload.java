@@ -16,7 +16,7 @@ final class UpgradeWorkload implements Workload {
     private final SimulatedCluster cluster;
     private final World world;
     private final RandomStream random;
-    private final boolean startsAtFirstVersion;
+    private final boolean startsAtLastRelease;
     private final Build next;
     private final boolean isUpgrading;
     private long notBefore;
@@ -27,15 +27,15 @@ final class UpgradeWorkload implements Workload {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("upgrade");
-        this.startsAtFirstVersion = cluster.blueprint.extras.firstVersion();
-        this.next = startsAtFirstVersion ? Build.THIS : NEXT;
-        this.isUpgrading = random.chance(startsAtFirstVersion ? 0.7 : 0.25);
+        this.startsAtLastRelease = cluster.blueprint.extras.lastRelease();
+        this.next = startsAtLastRelease ? Build.THIS : NEXT;
+        this.isUpgrading = random.chance(startsAtLastRelease ? 0.7 : 0.25);
     }
 
-    /** Faults alone seldom restart every node, so most upgrades from the first version have only their last step to go. */
+    /** Faults alone seldom restart every node, so most upgrades from the last release have only their last step to go. */
     @Override
     public void prepare() {
-        if (startsAtFirstVersion && isUpgrading && random.chance(0.8)) {
+        if (startsAtLastRelease && isUpgrading && random.chance(0.8)) {
             for (SimulatedNode node : cluster.nodes()) {
                 node.install(next);
                 node.restart();
@@ -85,8 +85,8 @@ final class UpgradeWorkload implements Workload {
     public void audit() {
         Versions versions = cluster.consensus.committed().versions();
         world.reachIf(
-                startsAtFirstVersion,
-                versions.current() == Versions.FIRST
+                startsAtLastRelease,
+                versions.current() < Build.THIS.newest()
                         ? Situation.FIRST_VERSION_TO_THE_END
                         : Situation.FIRST_VERSION_LEFT_IN_MID_RUN);
         for (SimulatedNode node : cluster.nodes()) {

@@ -60,10 +60,6 @@ public final class RestoreCommand implements Runnable {
     @Override
     public void run() {
         RestoreReport report = api.call(node -> {
-            if (node.upgrade().nodes().stream().anyMatch(row -> row.running() && row.newest() < 2)) {
-                throw new CommandFailure(
-                        "can't restore: release 0.2.0 doesn't check the backups; start the new cluster's nodes on this release");
-            }
             node.startRestore(prefix, asOf, acceptsMissing);
             return Poll.forValue(LIMIT, () -> Optional.of(progress(node)).filter(RestoreReport::isDone))
                     .orElseThrow(() ->

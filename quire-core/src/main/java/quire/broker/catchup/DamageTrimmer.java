@@ -22,7 +22,6 @@ import quire.model.PieceIds;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
-import quire.model.entry.Placeholder;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topic;
@@ -87,13 +86,10 @@ public final class DamageTrimmer {
 
     /**
      * An archive doesn't, since an older row of a producer would refuse its next batch. Groups are better off with their earlier offsets
-     * than with none, but release 0.2.0 can't load a shard that has a placeholder.
+     * than with none.
      */
     private boolean takesPlaceholders(long pieceId) {
-        return holdsMessages(pieceId)
-                || (!PieceIds.isArchive(pieceId)
-                        && cluster.catalog().topic(Topic.numberOf(pieceId)) != null
-                        && cluster.versions().allows(2));
+        return !PieceIds.isArchive(pieceId) && cluster.catalog().topic(Topic.numberOf(pieceId)) != null;
     }
 
     /** Nobody keeps a place in an archive or a groups' shard. */
@@ -139,13 +135,8 @@ public final class DamageTrimmer {
 
     private void store(List<CommittedBatch> placeholders, OffsetRange damaged) {
         long id = damaged.partitionId();
-        if (!isCalledFor(damaged)) {
-            return;
-        }
-        if (!cluster.versions().allows(2)
-                && placeholders.stream().map(CommittedBatch::bytes).anyMatch(Placeholder.MAY_HIDE_AN_ABORT::matches)) {
-            trimPast(damaged);
-        } else if (placeholders.stream().allMatch(journal.replica().state()::hasApplied)) {
+        if (isCalledFor(damaged)
+                && placeholders.stream().allMatch(journal.replica().state()::hasApplied)) {
             logLoss(
                     id,
                     placeholders.getFirst().bytes().baseOffset(),

@@ -74,7 +74,7 @@ final class JournalAssembler {
                 row,
                 replica,
                 store.finishedRun(),
-                run -> cluster.versions().allows(2) && host.wasDiskCopiedSince(run),
+                host::wasDiskCopiedSince,
                 cluster::topology,
                 clock::nanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);

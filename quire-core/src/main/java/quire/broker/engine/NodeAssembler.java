@@ -126,7 +126,8 @@ final class NodeAssembler {
         var localPieces = new LocalPieces();
         var bucket = new BucketService(
                 host.bucketHost(),
-                cluster::clusterId,
+                // An older release may still return, so the bucket must not be told that it can't.
+                () -> cluster.versions().allows(host.build().oldest()) ? cluster.clusterId() : 0,
                 cluster::restoration,
                 () -> ClusterRoll.of(
                         self,

@@ -106,7 +106,6 @@ final class VitalsMonitor implements NodeService {
         if (hasReadFailed) {
             faults.add(NodeCondition.UNREADABLE_DISK);
         }
-        boolean tellsOfOverload = cluster.versions().allows(2);
         return new Vitals(
                 probes.takeEchoes(),
                 delays.takeQuiet(),
@@ -119,14 +118,12 @@ final class VitalsMonitor implements NodeService {
                 faults,
                 loggedBytes + sentBytes,
                 host.isWarmingUp(),
-                tellsOfOverload
-                        ? cluster.topology().nodes().keySet().stream()
-                                .filter(host::isLinkFull)
-                                .toList()
-                        : List.of(),
-                tellsOfOverload ? host.cpuWaitMicros() : 0,
-                tellsOfOverload && host.areRepliesQueued(),
-                tellsOfOverload ? loggedBytes : 0,
-                tellsOfOverload ? host.flushMicros() : 0);
+                cluster.topology().nodes().keySet().stream()
+                        .filter(host::isLinkFull)
+                        .toList(),
+                host.cpuWaitMicros(),
+                host.areRepliesQueued(),
+                loggedBytes,
+                host.flushMicros());
     }
 }

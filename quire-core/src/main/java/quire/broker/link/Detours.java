@@ -60,7 +60,7 @@ public final class Detours implements Network, NodeService {
 
     @Override
     public void send(int node, Message message) {
-        if (message.mayDetour() && node != self.node() && cluster.versions().allows(2)) {
+        if (message.mayDetour() && node != self.node()) {
             sendThrough(use(node).firstHop, node, message);
         } else {
             network.send(node, message);

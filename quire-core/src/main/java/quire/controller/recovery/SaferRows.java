@@ -30,7 +30,6 @@ final class SaferRows {
 
     private record Sighting(Tenant row, MetadataPosition at) {}
 
-    private final ClusterState state;
     private final Catalog catalog;
     private final Map<Long, Topic> topics = new TreeMap<>();
     private final Map<String, Tenant> tenants = new TreeMap<>();
@@ -40,7 +39,6 @@ final class SaferRows {
     private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
 
     SaferRows(ClusterState state) {
-        this.state = state;
         this.catalog = state.catalog();
     }
 
@@ -202,9 +200,7 @@ final class SaferRows {
         if (!theirs.deleted()) {
             safer = withLongerCap(safer, theirs).withSuspension(safer.suspended() || theirs.suspended());
         }
-        if (state.versions().allows(2)) {
-            safer = safer.rememberingRolesIn(ours == null ? safer : ours).rememberingRolesIn(theirs);
-        }
+        safer = safer.rememberingRolesIn(ours == null ? safer : ours).rememberingRolesIn(theirs);
         if (!safer.equals(ours)) {
             tenants.put(name, safer);
         }

@@ -73,9 +73,6 @@ final class CleaningPass {
     /** By piece, the limit before which the last pass found nothing new but aborted messages. */
     private final Map<Long, Long> deadEnds;
 
-    /** An older build would drop a tombstone ahead of a spared value. So while one may yet lead, a pass ends at the first job. */
-    private final boolean cleansAroundJobs;
-
     private long scannedBytes;
     private long rereadBytes;
     private long writtenBytes;
@@ -106,7 +103,6 @@ final class CleaningPass {
                 new PartitionWalker(node, topic, route, open, stableOffset, () -> log.isOpen() && isStillAllowed());
         this.latest = new LatestOffsets(host.keyMapBytes());
         this.jobs = new QueuedJobs(journal, node.cluster().catalog(), open.id());
-        this.cleansAroundJobs = node.cluster().versions().allows(2);
     }
 
     /** Whether it ended early, and left the rest to another pass. */
@@ -117,10 +113,6 @@ final class CleaningPass {
     /** A queue may lack room for a week, and each look costs another journal a round. So the rests grow with the wait. */
     long restForQueuesMillis() {
         return lacksAQueue ? Math.clamp((before.nowMillis() - before.oldestDirtyMillis()) / 2, 0, MAX_REST_MILLIS) : 0;
-    }
-
-    private long queuesLimit() {
-        return cleansAroundJobs ? jobs.unexaminedOffset() : jobs.firstSparedOffset();
     }
 
     /** Of uncleaned messages. */
@@ -143,7 +135,10 @@ final class CleaningPass {
         return WatchedFuture.supplyAsync(this::findCleanable, host.worker())
                 .thenComposeAsync(
                         cleanable -> rules.callsForPass(
-                                        before, isDeadEnd(cleanable) ? 0 : cleanable.bytes(), jobs, queuesLimit())
+                                        before,
+                                        isDeadEnd(cleanable) ? 0 : cleanable.bytes(),
+                                        jobs,
+                                        jobs.unexaminedOffset())
                                 ? cleanIfQueuesAreKnown(cleanable)
                                 : WatchedFuture.completedFuture(false),
                         node.engine());
@@ -155,7 +150,7 @@ final class CleaningPass {
 
     private PieceSnapshot.Cleanable findCleanable() {
         try {
-            return before.cleanable(rules, Math.min(stableOffset, queuesLimit()), journal.replica());
+            return before.cleanable(rules, Math.min(stableOffset, jobs.unexaminedOffset()), journal.replica());
         } catch (IOException damaged) {
             // The store has reported it for repair.
             throw new Abandoned(damaged.toString());
@@ -171,13 +166,13 @@ final class CleaningPass {
 
     private CompletableFuture<Boolean> clean(PieceSnapshot.Cleanable cleanable) {
         KeyScan scan = scanUpTo(cleanable.endOffset());
-        long tombstonesFrom = Math.min(rules.tombstonesFrom(before), queuesLimit());
+        long tombstonesFrom = Math.min(rules.tombstonesFrom(before), jobs.unexaminedOffset());
         var survivors =
-                new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo(), cleansAroundJobs);
+                new Survivors(latest, jobs, tombstonesFrom, before.cleaning().leftoversTo());
         return recallLeftovers(survivors).thenCompose(_ -> scanKeys(scan)).thenCompose(_ -> {
             // A copy can't end on aborted messages, so it may find that it would end where the last one did.
             boolean gainsAnything = scan.endOffset() > before.piece().cleanedEnd()
-                    || rules.callsForPass(before, 0, jobs, queuesLimit());
+                    || rules.callsForPass(before, 0, jobs, jobs.unexaminedOffset());
             deadEnds.compute(
                     open.id(), (_, _) -> gainsAnything || scan.hasMetYoungBatch() ? null : cleanable.endOffset());
             return gainsAnything
@@ -189,7 +184,7 @@ final class CleaningPass {
     }
 
     private KeyScan scanUpTo(long limit) {
-        return new KeyScan(before, limit, topic.cleanup().minLagMillis(), host.format(), latest, cleansAroundJobs);
+        return new KeyScan(before, limit, topic.cleanup().minLagMillis(), host.format(), latest);
     }
 
     /** Gives a shorter scan if only that one's copy has room. If none has, the whole is tried, since the plan may be wrong. */

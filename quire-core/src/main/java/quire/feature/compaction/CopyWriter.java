@@ -177,10 +177,11 @@ final class CopyWriter {
     private void addWhole(BatchBytes source, BitSet kept, List<Payload> entries) {
         boolean overlaps = source.endOffset() > endOffset
                 || (!copies.isEmpty() && source.baseOffset() < copies.getLast().endOffset());
-        if (overlaps || !leaveOthersOver(source, kept)) {
+        if (overlaps) {
             throw new StepFailedException("compressed anew, a message of the batch at offset %d is too large to store"
                     .formatted(source.baseOffset()));
         }
+        leaveOthersOver(source, kept);
         if (source.baseOffset() > baseOffset) {
             addMarker(FILLER, source.baseOffset() - 1, source.leaderEpoch(), entries);
         }
@@ -188,15 +189,14 @@ final class CopyWriter {
         append(Objects.requireNonNull(format.select(source, _ -> true, baseOffset, BatchBytes.MAX_BYTES)), entries);
     }
 
-    private boolean leaveOthersOver(BatchBytes source, BitSet kept) {
+    private void leaveOthersOver(BatchBytes source, BitSet kept) {
         try (Records records = format.open(source)) {
             for (int index = 0; records.next(); index++) {
-                if (!kept.get(index) && !survivors.tryLeaveOver(records)) {
-                    return false;
+                if (!kept.get(index)) {
+                    survivors.leaveOver(records);
                 }
             }
         }
-        return true;
     }
 
     private void addMarker(Marker marker, long offset, int leaderEpoch, List<Payload> entries) {

@@ -21,7 +21,6 @@ final class KeyScan {
     private final BatchFormat format;
     private final LatestOffsets latest;
     private final long stepMillis;
-    private final boolean mayLeaveOver;
 
     private long endOffset;
     private long unscannedFrom = Long.MAX_VALUE;
@@ -41,14 +40,7 @@ final class KeyScan {
     private boolean hasStopped;
     private boolean hasMetYoungBatch;
 
-    KeyScan(
-            PieceSnapshot partition,
-            long limitOffset,
-            long minLagMillis,
-            BatchFormat format,
-            LatestOffsets latest,
-            boolean mayLeaveOver) {
-        this.mayLeaveOver = mayLeaveOver;
+    KeyScan(PieceSnapshot partition, long limitOffset, long minLagMillis, BatchFormat format, LatestOffsets latest) {
         this.partition = partition;
         this.limitOffset = limitOffset;
         this.laggingFromMillis = partition.nowMillis() - minLagMillis;
@@ -131,8 +123,7 @@ final class KeyScan {
      */
     private boolean tryTakeWhole(CommittedBatch batch, BatchFormat.Records records, boolean hasMetHugeOne) {
         long offset = records.offset();
-        boolean takesWhole =
-                mayLeaveOver && offset > batch.bytes().baseOffset() && (hasMetHugeOne || hasHugeOneLeft(records));
+        boolean takesWhole = offset > batch.bytes().baseOffset() && (hasMetHugeOne || hasHugeOneLeft(records));
         if (takesWhole) {
             unscannedFrom = offset;
             endOffset = batch.endOffset();

@@ -109,11 +109,6 @@ final class QueuedJobs {
         return false;
     }
 
-    /** The greatest long if nothing is spared. */
-    long firstSparedOffset() {
-        return spared.stream().mapToLong(Queue::firstOffset).min().orElse(Long.MAX_VALUE);
-    }
-
     /** Some queue has yet to examine everything from here on. */
     long unexaminedOffset() {
         return spared.stream().mapToLong(queue -> queue.row.nextOffset()).min().orElse(Long.MAX_VALUE);

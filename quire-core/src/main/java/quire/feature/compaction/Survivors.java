@@ -18,7 +18,6 @@ final class Survivors {
     private final QueuedJobs jobs;
     private final long tombstonesFrom;
     private final long earlierLeftoversTo;
-    private final boolean mayLeaveOver;
 
     /** There was no room for the keys of the leftovers from here on. */
     private long unjudgedFrom = Long.MAX_VALUE;
@@ -32,13 +31,11 @@ final class Survivors {
 
     private long lastTombstone = Cleaning.NO_TOMBSTONE;
 
-    Survivors(
-            LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo, boolean mayLeaveOver) {
+    Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo) {
         this.latest = latest;
         this.jobs = jobs;
         this.tombstonesFrom = tombstonesFrom;
         this.earlierLeftoversTo = earlierLeftoversTo;
-        this.mayLeaveOver = mayLeaveOver;
     }
 
     /** For the cleaned batches from the first leftover on, before any uncleaned key is noted. */
@@ -99,13 +96,8 @@ final class Survivors {
         return true;
     }
 
-    /** For a record that it didn't include, but that can't be taken out of its batch. Before the next batch's are judged. */
-    boolean tryLeaveOver(Records record) {
-        leaveOver(record);
-        return mayLeaveOver;
-    }
-
-    private void leaveOver(Records record) {
+    /** Also for a record that it didn't include, but that can't be taken out of its batch. Call it before the next batch's are judged. */
+    void leaveOver(Records record) {
         noteLeftover(record.offset());
         if (record.key() instanceof KeyDigest key) {
             latest.markLeftOver(key);

@@ -63,7 +63,7 @@ final class HeapWatch implements HeapRoom {
         inbox.on(HeapUsage.class, (from, usage) -> reports.put(from.node(), new Report(usage, tick)));
     }
 
-    /** A follower that says nothing, as none does until an upgrade is finalised, is taken to hold as much as this node. */
+    /** A follower that says nothing is taken to hold as much as this node. */
     @Override
     public double fullness(Use use, int journal) {
         Topology topology = node.cluster().topology();
@@ -109,7 +109,6 @@ final class HeapWatch implements HeapRoom {
     public void tick() {
         neededBytes.clear();
         if (++tick % REPORT_TICKS == 0
-                && node.cluster().versions().allows(2)
                 && Stream.of(Use.values()).anyMatch(use -> percentOf(use) >= LEAST_REPORTED_PERCENT)) {
             var usage = new HeapUsage(
                     percentOf(Use.PARTITIONS),

@@ -58,8 +58,7 @@ final class DeadLetters {
             return;
         }
         if (queue.led.nowMillis() < restsUntilMillis) {
-            if (restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)
-                    && node.isFinalised()) {
+            if (restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)) {
                 messages.bundleIfMany(queue.isShortOfRoom());
             }
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());
@@ -189,8 +188,7 @@ final class DeadLetters {
                 .calls()
                 .ask(
                         () -> node.leaderOf(route.journal()),
-                        id -> new QueueMessage.AppendLetters(
-                                id, route.partitionId(), batch, isOverdue && node.isFinalised()),
+                        id -> new QueueMessage.AppendLetters(id, route.partitionId(), batch, isOverdue),
                         QueueMessage.LettersAppended.class,
                         PeerCalls.Patience.once(5000))
                 .thenAccept(reply -> {

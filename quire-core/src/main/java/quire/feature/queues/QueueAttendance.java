@@ -12,7 +12,6 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
-import quire.model.metadata.Versions;
 import quire.spi.NodeContext;
 import quire.spi.PeerCalls;
 
@@ -26,7 +25,7 @@ public final class QueueAttendance {
     /** Whether a partition has a row for every group that will read it from its beginning. */
     public enum Roster {
         COMPLETE,
-        /** It has no room for one, or may not reserve any until an upgrade is finalised. */
+        /** It has no room for one. */
         INCOMPLETE,
         /** It has only now got one, or nobody has answered. */
         UNSETTLED
@@ -41,13 +40,12 @@ public final class QueueAttendance {
      */
     public static CompletableFuture<Roster> completeRoster(
             NodeContext node, Topic topic, Route route, Set<String> known) {
-        if (!QueueStarts.isAddedSince(0, topic, route.partitionId())
-                || !keepsRosters(node, node.config().self().node())) {
+        if (!QueueStarts.isAddedSince(0, topic, route.partitionId())) {
             return WatchedFuture.completedFuture(Roster.COMPLETE);
         }
         int firstJournal = node.cluster().catalog().routeOf(topic, 0).journal();
         int leader = node.cluster().topology().leaderOf(firstJournal);
-        if (leader == JournalRow.NOBODY || !keepsRosters(node, leader)) {
+        if (leader == JournalRow.NOBODY) {
             return WatchedFuture.completedFuture(Roster.UNSETTLED);
         }
         return node.calls()
@@ -62,18 +60,8 @@ public final class QueueAttendance {
                                 : WatchedFuture.completedFuture(Roster.UNSETTLED));
     }
 
-    /** Whether that node's build has the question. It is stored nowhere, so it needn't wait for the finalisation. */
-    private static boolean keepsRosters(NodeContext context, int node) {
-        Versions versions = context.cluster().versions();
-        return versions.allows(2) || versions.newestOf(node) > Versions.FIRST;
-    }
-
     private static CompletableFuture<Roster> adopt(
             LedQueues led, Route route, QueueMessage.GroupsListed listed, Set<String> known) {
-        if (!led.node.isFinalised()) {
-            return WatchedFuture.completedFuture(
-                    known.containsAll(listed.groups()) ? Roster.COMPLETE : Roster.INCOMPLETE);
-        }
         long pieceId = route.pieceId();
         for (QueueState queue : led.committed().of(pieceId)) {
             // Its group's deletion has overtaken it.
@@ -148,9 +136,9 @@ public final class QueueAttendance {
         return node.part(journal, JournalQueues.class) instanceof JournalQueues part ? part.led() : null;
     }
 
-    /** Only on the leader. It does nothing before cluster version 2. */
+    /** Only on the leader. */
     public static void noteUnattended(NodeContext node, int journal, long pieceId, long patienceMillis) {
-        if (ledOf(node, journal) instanceof LedQueues led && led.node.isFinalised()) {
+        if (ledOf(node, journal) instanceof LedQueues led) {
             for (QueueState queue : led.committed().of(pieceId)) {
                 if (!queue.isUnattended()
                         && !(led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.hasWorkers())) {

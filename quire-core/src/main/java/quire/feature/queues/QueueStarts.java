@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import quire.model.metadata.Topic;
-import quire.model.metadata.Versions;
 
 /**
  * Starts and resets a share group's queues, by one rule.
@@ -18,7 +17,7 @@ import quire.model.metadata.Versions;
  *
  * @param executor for the work between the two steps
  */
-public record QueueStarts(QueueDesk desk, Versions versions, Executor executor, String group, long ticket) {
+public record QueueStarts(QueueDesk desk, Executor executor, String group, long ticket) {
     /**
      * @param hasStarted whether the group is known to have a queue in the topic already
      * @param orders resets, or starts as the group's setting has them
@@ -43,7 +42,7 @@ public record QueueStarts(QueueDesk desk, Versions versions, Executor executor, 
     /** Gives a status for each order, by partition. If an enrolment fails, its topic's orders fail in the same way. */
     public CompletableFuture<Map<Long, QueueStatus>> carryOut(List<InTopic> topics) {
         List<QueueOrder> enrolments = topics.stream()
-                .filter(each -> versions.allows(2) && !each.orders().isEmpty())
+                .filter(each -> !each.orders().isEmpty())
                 .map(each -> new QueueOrder(each.topic().partitionId(0), QueueOrder.Verb.ENROL, each.proposedCount()))
                 .toList();
         return enrolments.isEmpty()

@@ -151,12 +151,9 @@ final class WorkerIsolation {
         });
     }
 
-    /** Until the upgrade is finalised there may be some that can't be asked, so a worker is isolated only on this node. */
     private int[] otherLeaders() {
         return context.cluster().topology().journals().stream()
-                .filter(row -> row.hasLeader()
-                        && row.leader() != self()
-                        && context.cluster().versions().allows(2))
+                .filter(row -> row.hasLeader() && row.leader() != self())
                 .mapToInt(JournalRow::leader)
                 .distinct()
                 .toArray();

@@ -9,7 +9,7 @@ public enum Placeholder {
     PLAIN(-1),
     /** Every transaction that reaches it has committed. */
     AMONG_COMMITS(-2),
-    /** A transaction that reaches it may have been aborted there. Written only from cluster version 2. */
+    /** A transaction that reaches it may have been aborted there. */
     MAY_HIDE_AN_ABORT(-3);
 
     private static final long NOBODY = -1;

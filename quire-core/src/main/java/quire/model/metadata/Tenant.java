@@ -151,7 +151,7 @@ public record Tenant(
                 remembersFromItsStart);
     }
 
-    /** Remembers the restricted logins that another row of this tenant has or had, and this one lacks. It takes cluster version 2. */
+    /** Remembers the restricted logins that another row of this tenant has or had, and this one lacks. */
     public Tenant rememberingRolesIn(Tenant other) {
         Stream<String> lost =
                 other.logins.stream().filter(Login::restricted).map(Login::name).filter(each -> login(each) == null);
@@ -164,7 +164,7 @@ public record Tenant(
                 name, id, logins, hasHadLogin, quotas, suspended, deleted, formerId, latest, remembersFromItsStart);
     }
 
-    /** For a tenant that is being created. It takes cluster version 2. */
+    /** For a tenant that is being created. */
     public Tenant rememberingFromNow() {
         return new Tenant(name, id, logins, hasHadLogin, quotas, suspended, deleted, formerId, formerRestricted, true);
     }

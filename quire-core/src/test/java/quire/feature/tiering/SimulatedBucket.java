@@ -24,7 +24,7 @@ import quire.spi.BucketException.Reason;
 /** A bucket in memory, for one thread, that misbehaves as it is told to. It is as slow as the executor that carries its calls. */
 public final class SimulatedBucket implements Bucket {
     /** For a node that needs no other to agree on its prefix. */
-    public static final ClusterRoll ALONE = new ClusterRoll(0, Set.of(0), Set.of(0), 1, false, false);
+    public static final ClusterRoll ALONE = new ClusterRoll(0, Set.of(0), Set.of(0), 1, 1, false);
 
     public enum Fault {
         /** Down or throttling: the call does nothing. */

@@ -165,7 +165,7 @@ public final class ShareGroupTurn {
     }
 
     /**
-     * A topic's partitions count as started only if all are, or at cluster version 1 the rest would be taken for added ones. Some may have queues all the
+     * A topic's partitions count as started only if all are. Some may have queues all the
      * same, so the topic itself is recorded, for a deletion to find.
      */
     private CompletableFuture<Void> recordStarts(
@@ -335,8 +335,7 @@ public final class ShareGroupTurn {
                 wanted.add(new QueueStarts.InTopic(topic, hasStarted(each, started), orders));
             }
         }
-        return new QueueStarts(broker.service(QueueDesk.class), broker.cluster().versions(), lane(), groupId, ticket)
-                .carryOut(wanted);
+        return new QueueStarts(broker.service(QueueDesk.class), lane(), groupId, ticket).carryOut(wanted);
     }
 
     private Errors errorOf(TopicData<PartitionStateData> topic, Map<Long, QueueStatus> statuses) {

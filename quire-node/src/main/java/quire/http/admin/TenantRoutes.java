@@ -68,9 +68,7 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
         boolean shortNames = wanted.names() == null
                 ? inheritsShortNames(nameOf(wanted))
                 : wanted.names() == TenantReport.Names.SHORT;
-        boolean isNew =
-                request.flag("new") && node.broker().cluster().versions().allows(2);
-        return new TenantCommand.PutLogin(login(wanted, shortNames), isNew);
+        return new TenantCommand.PutLogin(login(wanted, shortNames), request.flag("new"));
     }
 
     /** Clients move to a new login to change their password, and its style must not rename their topics. */

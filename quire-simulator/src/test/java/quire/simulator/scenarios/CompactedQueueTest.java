@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
@@ -27,14 +26,12 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.AdminCommand;
-import quire.model.metadata.Build;
 import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Topic;
 import quire.simulator.Blueprint;
 import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
-import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.TransactionalProducer;
 
@@ -146,8 +143,7 @@ class CompactedQueueTest {
         void addedPartitionIsSparedForAGroupThatHasNoQueueInTheFirst() {
             compactPromptly();
             var reset = new QueueOrder(addPartition().id(), QueueOrder.Verb.RESET, 0);
-            var starts = new QueueStarts(
-                    desk(), orders.leader().broker().cluster().versions(), Runnable::run, "acme.workers", 1);
+            var starts = new QueueStarts(desk(), Runnable::run, "acme.workers", 1);
             cluster.await(starts.carryOut(List.of(new QueueStarts.InTopic(orders.topic(), false, List.of(reset)))));
             SimulatedPartition added = addPartition();
             Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
@@ -275,116 +271,6 @@ class CompactedQueueTest {
 
             assertThat(readAfter(ofMinutes(2))).containsExactly("b=1", "a=3");
             assertThat(order(QueueOrder.Verb.DESCRIBE).totals().expired()).isEqualTo(2);
-        }
-    }
-
-    @Nested
-    class WhileAnOlderBuildMayLead extends Story {
-        WhileAnOlderBuildMayLead() {
-            super(SimulatedCluster.withNodes(6).unfinalised());
-        }
-
-        @Test
-        void addedPartitionIsSparedBeforeTheFinalisation() {
-            upgrade(cluster.nodes());
-            order(QueueOrder.Verb.START);
-            compactPromptly();
-            SimulatedPartition added = addPartition();
-            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
-
-            cluster.runFor(ofSeconds(10));
-
-            assertThat(added.readRecords()).hasSize(2);
-            order(added, QueueOrder.Verb.START);
-            cluster.runFor(ofSeconds(30));
-            assertThat(added.readRecords()).hasSize(2);
-            order(added, QueueOrder.Verb.DROP);
-            order(QueueOrder.Verb.DROP);
-            cluster.runFor(ofSeconds(30));
-            assertThat(added.readRecords()).hasSize(1);
-        }
-
-        @Test
-        void addedPartitionOfATopicWithoutQueuesIsCleanedBeforeTheFinalisation() {
-            upgrade(cluster.nodes());
-            compactPromptly();
-            SimulatedPartition added = addPartition();
-            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
-
-            cluster.runFor(ofSeconds(10));
-
-            assertThat(added.readRecords()).hasSize(1);
-        }
-
-        @Test
-        @ExpectedToFail(
-                value = "Nothing in the first partition may name the group until it can enrol",
-                withExceptions = AssertionError.class)
-        void addedPartitionIsSparedBeforeTheFinalisationThoughItsGroupHasNoQueueInTheFirst() {
-            upgrade(cluster.nodes());
-            compactPromptly();
-            order(addPartition(), QueueOrder.Verb.RESET);
-            SimulatedPartition added = addPartition();
-            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
-
-            cluster.runFor(ofSeconds(10));
-
-            assertThat(added.readRecords()).hasSize(2);
-        }
-
-        @Test
-        @ExpectedToFail(
-                value = "An older build neither lists nor reserves queues",
-                withExceptions = AssertionError.class)
-        void addedPartitionIsSparedWhileAnOlderBuildLeadsIt() {
-            order(QueueOrder.Verb.START);
-            compactPromptly();
-            SimulatedPartition added = addPartition();
-            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
-
-            cluster.runFor(ofSeconds(10));
-
-            assertThat(added.readRecords()).hasSize(2);
-        }
-
-        @Test
-        void addedPartitionWaitsWhileAnOlderBuildLeadsTheFirst() {
-            upgrade(cluster.nodes().stream()
-                    .filter(node -> !row(first).replicas().contains(node.id()))
-                    .toList());
-            SimulatedPartition added = addPartition();
-            added.moveTo(second);
-            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
-            var questions = cluster.network().hold(sent -> sent.message() instanceof QueueMessage.ListGroups);
-            compactPromptly();
-
-            cluster.runFor(ofSeconds(10));
-
-            assertThat(added.readRecords()).hasSize(2);
-            assertThat(questions.size()).isZero();
-        }
-
-        private void upgrade(List<SimulatedNode> nodes) {
-            for (SimulatedNode node : nodes) {
-                node.kill();
-                node.install(Build.THIS);
-                cluster.healAndSettle();
-            }
-            assertThat(cluster.clusterVersion()).isOne();
-        }
-
-        @Test
-        void aPassEndsAtTheFirstUnfinishedJob() {
-            order(QueueOrder.Verb.START);
-            write("a=1", "a=2", "a=3", "a=4", "a=");
-            take();
-            say(2, 3, Acknowledgement.Type.RELEASE);
-            say(0, 2, Acknowledgement.Type.ACCEPT);
-            say(3, 5, Acknowledgement.Type.ACCEPT);
-
-            compactPromptly();
-
-            assertThat(readAfter(ofSeconds(10))).containsExactly("a=2", "a=3", "a=4", "a=");
         }
     }
 

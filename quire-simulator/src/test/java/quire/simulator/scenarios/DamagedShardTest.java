@@ -1,7 +1,6 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
@@ -23,17 +22,6 @@ class DamagedShardTest {
         acceptDamageNear(written.get(50), cluster, shard);
 
         DiskTroubleTest.assertJustOneIsGivenUp(written, shard.consumeAll());
-    }
-
-    @Test
-    void aShardThatAnOlderReleaseMayLoadGetsNoPlaceholder() {
-        SimulatedCluster cluster = SimulatedCluster.withNodes(6).unfinalised().start();
-        SimulatedPartition shard = shardOf(cluster);
-        List<String> written = shard.fill(100);
-
-        acceptDamageNear(written.get(50), cluster, shard);
-
-        assertThat(shard.consumeAll()).isSubsetOf(written).endsWith(written.getLast());
     }
 
     private static SimulatedPartition shardOf(SimulatedCluster cluster) {

@@ -113,35 +113,6 @@ class ForgottenJournalsTest {
         assertThat(orders.consumeAll()).containsExactly("paid");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The audit can't ask for the fork's open first piece",
-            withExceptions = AssertionError.class)
-    void aForkThatNobodyCanNameIsKeptBeforeTheClusterIsFinalised() {
-        SimulatedCluster grown = SimulatedCluster.withNodes(3).unfinalised().start();
-        SimulatedPartition orders = grown.createPartition("acme.orders");
-        orders.produce("early").awaitAcknowledged();
-        grown.runFor(ofSeconds(1));
-        Runnable rollBack = grown.backUpControllers();
-        var disks = grown.nodes().stream().map(SimulatedNode::copyDisk).toList();
-        orders.moveTo(grown.createJournalOnAddedNodes());
-        orders.produce("there").awaitAcknowledged();
-        grown.nodes().forEach(SimulatedNode::kill);
-        rollBack.run();
-        for (int id = 0; id < disks.size(); id++) {
-            grown.node(id).replaceDisk(disks.get(id));
-            grown.node(id).start();
-        }
-        grown.runFor(ofSeconds(15));
-        orders.produce("on the fork").awaitAcknowledged();
-        grown.nodes().forEach(SimulatedNode::kill);
-
-        grown.acceptLossInQuorum();
-        grown.healAndSettle();
-
-        assertThat(orders.consumeAll()).contains("early", "on the fork");
-    }
-
     private List<String> readAfterTheLoss(Map<String, String> settings, Runnable acceptLoss) {
         SimulatedPartition table =
                 cluster.createTopic("acme.prices", 1, settings).getFirst();

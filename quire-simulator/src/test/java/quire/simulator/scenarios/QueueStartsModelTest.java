@@ -170,8 +170,7 @@ class QueueStartsModelTest {
 
         private void start(Group group, List<QueueOrder> orders) {
             var wanted = List.of(new QueueStarts.InTopic(topic(), !group.started.isEmpty(), orders));
-            untilConfirmed(via -> new QueueStarts(
-                            via.service(QueueDesk.class), via.cluster().versions(), Runnable::run, group.name, ++ticket)
+            untilConfirmed(via -> new QueueStarts(via.service(QueueDesk.class), Runnable::run, group.name, ++ticket)
                     .carryOut(wanted));
         }
 

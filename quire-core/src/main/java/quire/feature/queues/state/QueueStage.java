@@ -2,7 +2,7 @@ package quire.feature.queues.state;
 
 import quire.model.codec.Coded;
 
-/** What a group's row in a partition stands for. Clients see only those that have started. The others need cluster version 2. */
+/** What a group's row in a partition stands for. Clients see only those that have started. */
 public enum QueueStage implements Coded {
     STARTED(0),
     /** In a topic's first partition, only the record of the group's enrolment. It spares nothing. */

@@ -59,9 +59,7 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
         return folder.list()
                 .thenCompose(names -> folder.readFirst(
                         names.stream()
-                                .filter(name -> wanted.isEmpty()
-                                        ? name.wallMillis() <= restoration.asOfMillis()
-                                        : name.text().equals(wanted))
+                                .filter(name -> name.text().equals(wanted))
                                 .toList(),
                         Manifest::read));
     }

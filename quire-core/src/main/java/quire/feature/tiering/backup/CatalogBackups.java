@@ -82,7 +82,7 @@ final class CatalogBackups {
 
     /** Whoever restores a finalised cluster must find that it was one, or a {@link TakeOver} would take it for one of 0.2.0. */
     private CompletableFuture<Void> saveOnceMarked(long askedAtMillis) {
-        if (hasSeenMark || !node.cluster().versions().allows(2)) {
+        if (hasSeenMark) {
             return save(askedAtMillis);
         }
         return new NodeMarks(bucket.bucket(), node.cluster().clusterId())

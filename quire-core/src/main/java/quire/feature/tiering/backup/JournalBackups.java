@@ -292,13 +292,12 @@ final class JournalBackups {
         Manifest.Legacy before = previous;
         BackupName nameBefore = previousName;
         long earliestMillis = bucket.earliestWallMillis();
-        boolean mayTellMore = node.cluster().versions().allows(2);
         var snapshot = ManifestDraft.Snapshot.of(
                 journal,
                 listing,
                 foreignCopies.waiting(listing.cleanedPieces(), before),
-                mayTellMore ? Math.max(0, name.wallMillis() - earliestMillis) : 0,
-                mayTellMore ? removals.snapshot(node.cluster().catalog()) : Removals.UNKNOWN);
+                Math.max(0, name.wallMillis() - earliestMillis),
+                removals.snapshot(node.cluster().catalog()));
         WallTimes readings = wallTimes.with(name.steadyMillis(), earliestMillis);
         long stillCompleteMillis = stillCompleteMillis();
         LongUnaryOperator completeMillis = lackedSinceMillis -> lackedSinceMillis == Long.MAX_VALUE

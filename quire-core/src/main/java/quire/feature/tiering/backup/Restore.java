@@ -163,10 +163,7 @@ public final class Restore {
     }
 
     private CompletableFuture<Optional<BackupLoaded>> load(int journal, BackupName manifest, RestorePlan checked) {
-        boolean mayTellMore = node.cluster().versions().allows(2);
-        String name = mayTellMore ? manifest.text() : "";
         List<RestoreMessage.LostSpan> lost = checked.lostExtents().getOrDefault(journal, List.of()).stream()
-                .filter(_ -> mayTellMore)
                 .map(RestoreMessage.LostSpan::of)
                 .toList();
         return completedFuture(journal)
@@ -174,7 +171,7 @@ public final class Restore {
                         _ -> node.calls()
                                 .ask(
                                         () -> node.cluster().topology().leaderOf(journal),
-                                        id -> new RestoreMessage.LoadBackup(journal, id, name, lost),
+                                        id -> new RestoreMessage.LoadBackup(journal, id, manifest.text(), lost),
                                         BackupLoaded.class,
                                         LOADING),
                         node.engine());

@@ -20,7 +20,7 @@ public sealed interface RestoreMessage extends Message {
     }
 
     /**
-     * @param backup the name of the one that the restore has checked; if empty, the latest from before the restore's time
+     * @param backup the name of the one that the restore has checked
      * @param lost what the bucket can't give of its tables and groups' shards
      */
     record LoadBackup(

@@ -51,9 +51,9 @@ public record SavedCatalog(
                 cluster.acceptedLosses().offsetFloor(),
                 cluster.restoration(),
                 rows,
-                cluster.versions().allows(2) ? doubtMillis : 0,
+                doubtMillis,
                 cluster.lineage().everSkipped().reversed().stream()
-                        .limit(cluster.versions().allows(2) ? SKIPS_KEPT : 0)
+                        .limit(SKIPS_KEPT)
                         .toList());
     }
 

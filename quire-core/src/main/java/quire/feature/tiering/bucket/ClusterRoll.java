@@ -13,20 +13,11 @@ import quire.partition.JournalState;
  *
  * @param electors the nodes that choose the prefix at first
  * @param votesToFound how many of those must have marked it
- * @param isFinalised whether no node can run 0.2.0 any more, which leaves no mark and answers no probe
+ * @param marksToJoin how many nodes of any kind must have marked it, even if it names the cluster already: 0.2.0 let any one node write that
  * @param hasUploads whether this node knows that the cluster has put messages in a bucket
  */
 public record ClusterRoll(
-        int self,
-        Set<Integer> nodes,
-        Set<Integer> electors,
-        int votesToFound,
-        boolean isFinalised,
-        boolean hasUploads) {
-    /** How many nodes of any kind must have marked the prefix, even if it names the cluster already: 0.2.0 let any one node write that. */
-    int marksToJoin() {
-        return isFinalised ? 2 : 1;
-    }
+        int self, Set<Integer> nodes, Set<Integer> electors, int votesToFound, int marksToJoin, boolean hasUploads) {
 
     /** The controllers elect, since they stay the same while nodes join, and two majorities of them always meet. */
     public static ClusterRoll of(int self, ClusterState cluster, Stream<JournalState> replicas) {
@@ -35,12 +26,6 @@ public record ClusterRoll(
         Topology topology = cluster.topology();
         Set<Integer> nodes = topology.nodes().keySet();
         Set<Integer> electors = Set.copyOf(cluster.controllers().idsOr(List.copyOf(nodes)));
-        return new ClusterRoll(
-                self,
-                nodes,
-                electors,
-                electors.size() / 2 + 1,
-                cluster.versions().allows(2),
-                hasUploads);
+        return new ClusterRoll(self, nodes, electors, electors.size() / 2 + 1, 2, hasUploads);
     }
 }

@@ -149,7 +149,7 @@ final class PrefixClaim {
                                 .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed))
                                 .thenApply(_ -> listed))
                 .thenAccept(listed -> {
-                    if (roll.isFinalised() && !listed.canNodesBeAsked()) {
+                    if (!listed.canNodesBeAsked()) {
                         // No upload waits for it, and the next check tries again.
                         var _ = marks.noteFinalised();
                     }

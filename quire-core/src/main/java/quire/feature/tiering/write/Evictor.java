@@ -20,7 +20,6 @@ import quire.model.Headroom;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
-import quire.model.metadata.Versions;
 
 /** Decides when a journal's replicas may free what is in the bucket: after the local time, or sooner if one of them has a need. */
 final class Evictor {
@@ -130,12 +129,9 @@ final class Evictor {
         }
     }
 
-    /** Any of them may have to lead. A node of 0.2.0 leaves no mark to show it. */
+    /** Any of them may have to lead. */
     private boolean canEveryReplicaReadTheBucket() {
-        Versions versions = term.service.node.cluster().versions();
-        return term.bucket.mayWrite()
-                && term.journal.row().replicas().stream()
-                        .allMatch(node -> versions.newestOf(node) == Versions.FIRST || term.bucket.isSharedBy(node));
+        return term.bucket.mayWrite() && term.journal.row().replicas().stream().allMatch(term.bucket::isSharedBy);
     }
 
     private long keptMillis(long now) {
@@ -185,11 +181,9 @@ final class Evictor {
         List<Payload.Eviction> evictions = new ArrayList<>();
         checked.forEach((id, span) -> {
             evictions.add(new Payload.Eviction(id, span.endOffset(), span.bytesAfter()));
-            if (term.service.node.cluster().versions().allows(2)) {
-                described.add(new TierEntry.PieceSpan(
-                        id,
-                        new EvictedSpan(span.baseOffset(), span.endOffset(), span.lastEpoch(), span.maxTimestamp())));
-            }
+
+            described.add(new TierEntry.PieceSpan(
+                    id, new EvictedSpan(span.baseOffset(), span.endOffset(), span.lastEpoch(), span.maxTimestamp())));
         });
         return WatchedFuture.allOf(
                 commit(described, TierEntry.Evicting::new), commit(evictions, Payload.Evictions::new));

@@ -88,11 +88,8 @@ final class MapRebuild {
                         term.engine);
     }
 
-    /** A leader that runs 0.2.0 would sweep up and search past what such a map lacks. */
     private boolean mayHaveGaps() {
-        return damage.confirmsUnfound(unfoundOffsets, listed)
-                && !chains.isEmpty()
-                && term.service.node.cluster().versions().allows(2);
+        return damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty();
     }
 
     private MapGaps chainAll() {

@@ -165,8 +165,7 @@ final class TransactionWriter {
 
     private void noteCommit(long pieceId, OpenTransaction open) {
         if (state.partition(pieceId) instanceof PieceView piece
-                && Math.max(open.firstOffset(), piece.firstUncleanedOffset()) < piece.startOffset()
-                && node.cluster().versions().allows(2)) {
+                && Math.max(open.firstOffset(), piece.firstUncleanedOffset()) < piece.startOffset()) {
             log.appendControl(new PartitionEntry.NoteCommit(pieceId, open.producerId()));
         }
     }
@@ -174,7 +173,6 @@ final class TransactionWriter {
     private void noteGaps(long pieceId) {
         AbortIndex index = abortsIn(pieceId);
         if (state.partition(pieceId) instanceof PieceView piece
-                && node.cluster().versions().allows(2)
                 && !index.notingGapsOf(piece).notedGaps().equals(index.notedGaps())) {
             log.appendControl(new PartitionEntry.NoteGaps(pieceId));
         }

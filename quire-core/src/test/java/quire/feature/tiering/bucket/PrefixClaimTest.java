@@ -43,7 +43,7 @@ class PrefixClaimTest {
                 host,
                 () -> CLUSTER,
                 () -> Restoration.NONE,
-                () -> new ClusterRoll(node, NODES, NODES, 2, true, hasUploads),
+                () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads),
                 Runnable::run);
         running.put(node, service);
         run();

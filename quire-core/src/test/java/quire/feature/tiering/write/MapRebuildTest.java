@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import quire.model.metadata.Change;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.Topic;
 
@@ -14,7 +13,7 @@ class MapRebuildTest {
 
     @Test
     void aPartitionWhoseObjectIsGoneKeepsNoOtherFromANewMapAndIsMendedIfTheObjectReturns() {
-        leader.change(new Change.FinaliseVersion(2));
+
         Topic topic = leader.createTopic(2, Duration.ofDays(7));
         long unlucky = topic.partitionId(0);
         long other = topic.partitionId(1);

@@ -125,7 +125,6 @@ final class WriteForwarder {
     private boolean mayForward(Write write, int leader) {
         Topology topology = broker.cluster().topology();
         return (!write.wantsAnswer() || overlaps.getAsBoolean())
-                && broker.cluster().versions().allows(2)
                 && broker.servingState() == ServingState.SERVING
                 && topology.node(broker.nodeId()) instanceof NodeInfo own
                 && (mayKeepClients(own)
