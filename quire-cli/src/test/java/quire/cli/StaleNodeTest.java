@@ -83,8 +83,8 @@ class StaleNodeTest {
     @Test
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     void aNodeIsNotDrainedWhileItMayHoldTheOnlyCopyOfSomeUsage() {
-        var holding =
-                new NodeStatusReport(7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of(), false, null);
+        var holding = new NodeStatusReport(
+                7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of(), false, null, List.of());
         afterOrder = report(true, drained(NodeState.READY, holding));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
 
@@ -105,7 +105,20 @@ class StaleNodeTest {
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
         var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs);
         var own = new NodeStatusReport(
-                7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles, Set.of(), false, null);
+                7,
+                0,
+                List.of(),
+                List.of(),
+                engine,
+                null,
+                null,
+                0,
+                false,
+                givenUpFiles,
+                Set.of(),
+                false,
+                null,
+                List.of());
         afterOrder = report(true, drained(NodeState.READY, own));
         return quire("decommission 7 --timeout 0");
     }

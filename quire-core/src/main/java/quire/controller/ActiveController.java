@@ -148,6 +148,10 @@ final class ActiveController {
         return history;
     }
 
+    PieceAuditor auditor() {
+        return auditor;
+    }
+
     void onHello(NodeHello hello) {
         if (registrar.hear(hello) && !state.topology().isRegistered(hello.member())) {
             registrar.add(hello);

@@ -17,6 +17,7 @@ import quire.controller.commit.Quorum;
 import quire.controller.membership.DuplicateIdDetector;
 import quire.controller.membership.ReachCheck;
 import quire.controller.membership.RollCall;
+import quire.controller.recovery.Fork;
 import quire.controller.recovery.IdFloors;
 import quire.controller.recovery.NodeHello;
 import quire.model.Network;
@@ -67,6 +68,7 @@ public final class Controller implements Quorum.Listener {
     private long tick;
     private volatile String haltedFor = "";
     private volatile Map<Integer, List<Integer>> forks = Map.of();
+    private volatile List<Fork> undecidedForks = List.of();
     private volatile Map<Integer, Address> callers = Map.of();
     private volatile ClusterState state = new ClusterState();
     private RecentSubjects recentSubjects = new RecentSubjects(0);
@@ -173,6 +175,7 @@ public final class Controller implements Quorum.Listener {
         callers = active == null || active.history().haltedFor().isEmpty()
                 ? Map.of()
                 : active.history().callers();
+        undecidedForks = active == null ? List.of() : active.auditor().undecidedForks();
         haltedFor = active == null ? "" : active.history().haltedFor();
     }
 
@@ -200,6 +203,19 @@ public final class Controller implements Quorum.Listener {
     public void acceptLoss() {
         if (active != null) {
             active.history().acceptLoss();
+        }
+    }
+
+    /** The partitions for which this controller, if it is the active one, waits for an operator. Any thread may call it. */
+    public List<Fork> undecidedForks() {
+        return undecidedForks;
+    }
+
+    /** Has the other sides of these partitions' forks set aside. */
+    public void keep(Map<Long, Fork.Side> sides) {
+        if (active != null) {
+            active.auditor().keep(sides);
+            undecidedForks = active.auditor().undecidedForks();
         }
     }
 

@@ -36,6 +36,7 @@ import quire.http.metrics.Metrics;
 import quire.http.report.CatalogReport;
 import quire.http.report.ClusterReport;
 import quire.http.report.DoorReport;
+import quire.http.report.ForkReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.UpgradeReport;
 import quire.kafka.Caller;
@@ -163,6 +164,8 @@ final class HttpRoutes {
             case "GET /api/node/holdings" -> slowly(() -> Response.json(node.holdings()));
             case "GET /api/node/catalog" -> slowly(() -> Response.json(CatalogReport.ofNode(node)));
             case "GET /api/controller/catalog" -> slowly(() -> Response.json(CatalogReport.ofController(node)));
+            case "GET /api/controller/forks" -> slowly(() -> Response.json(ForkReport.of(node.undecidedForks())));
+            case "POST /api/controller/keep-side" -> slowly(() -> keepSide(request));
             case "POST /api/topic/move" -> slowly(() -> Response.json(OperatorMove.serve(node, request)));
 
             case "GET /api/upgrade" -> slowly(() -> Response.json(UpgradeReport.of(node.broker())));
@@ -313,6 +316,19 @@ final class HttpRoutes {
                                     + " is not the controllers' own, nor one that they could take over; see `quire controller list`");
         }
         request.pass().audit("AcceptControllerLoss", "done");
+        return Response.text(Response.OK, "done");
+    }
+
+    private Response keepSide(Request request) {
+        ForkReport report = ForkReport.of(node.undecidedForks());
+        if (request.longNumber("digest") != report.digest()) {
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "the forks have changed since they were shown, or another controller has taken over; look again");
+        }
+        String partition = request.has("partition") ? request.text("partition") : null;
+        node.keep(report.sides(request.number("side"), partition));
+        request.pass().audit("KeepSide " + request.parameters(), "done");
         return Response.text(Response.OK, "done");
     }
 }

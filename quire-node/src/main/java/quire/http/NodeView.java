@@ -12,6 +12,7 @@ import quire.broker.Broker;
 import quire.broker.BrokerStatus;
 import quire.broker.Holdings;
 import quire.broker.RecalledCatalog;
+import quire.controller.recovery.Fork;
 import quire.groups.coordinator.GroupSummary;
 import quire.groups.limits.GroupStats;
 import quire.kafka.Caller;
@@ -117,4 +118,10 @@ public interface NodeView {
 
     /** Lets this controller vote without hearing from enough of the others to be sure that it has lost nothing. See {@link quire.quorum.RatisQuorum#acceptLoss}. */
     boolean acceptControllerLoss(long takeOver);
+
+    /** Empty unless this node is the active controller. */
+    List<Fork> undecidedForks();
+
+    /** Gives its controller an operator's choices, by partition. It waits, so not for the port's thread. */
+    void keep(Map<Long, Fork.Side> sides);
 }

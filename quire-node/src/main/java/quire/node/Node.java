@@ -28,6 +28,7 @@ import quire.broker.Holdings;
 import quire.broker.RecalledCatalog;
 import quire.broker.engine.Engine;
 import quire.controller.commit.Quorum;
+import quire.controller.recovery.Fork;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.RateExchange;
 import quire.groups.Groups;
@@ -403,5 +404,15 @@ public final class Node implements NodeView {
     @Override
     public boolean acceptControllerLoss(long takeOver) {
         return voter.acceptLoss(takeOver);
+    }
+
+    @Override
+    public List<Fork> undecidedForks() {
+        return voter.undecidedForks();
+    }
+
+    @Override
+    public void keep(Map<Long, Fork.Side> sides) {
+        voter.keep(sides);
     }
 }

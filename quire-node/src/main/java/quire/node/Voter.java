@@ -20,6 +20,7 @@ import quire.controller.Controller;
 import quire.controller.ControllerConfig;
 import quire.controller.commit.Quorum;
 import quire.controller.placement.PoolLayout;
+import quire.controller.recovery.Fork;
 import quire.controller.recovery.IdFloors;
 import quire.kafka.ThreadProgress;
 import quire.model.Ticks;
@@ -155,6 +156,17 @@ final class Voter implements Quorum.Listener {
 
     Map<Integer, List<Integer>> forks() {
         return controller.join().forks();
+    }
+
+    List<Fork> undecidedForks() {
+        return controller.join().undecidedForks();
+    }
+
+    void keep(Map<Long, Fork.Side> sides) {
+        call(target -> {
+            target.keep(sides);
+            return true;
+        });
     }
 
     Map<Integer, Address> callers() {

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import quire.controller.Controller;
 import quire.controller.move.PartitionMover;
+import quire.controller.recovery.Fork;
 import quire.feature.tiering.SimulatedBucket;
 import quire.model.PieceIds;
 import quire.model.metadata.AdminCommand;
@@ -168,6 +169,29 @@ public final class SimulatedCluster {
         var forks = new CompletableFuture<Map<Integer, List<Integer>>>();
         requireNonNull(activeController().process()).onController(controller -> forks.complete(controller.forks()));
         return await(forks);
+    }
+
+    /** The partitions of which the operator is asked to keep a side. */
+    public List<Fork> undecidedForks() {
+        return consensus.leader() != JournalRow.NOBODY && activeController().process() instanceof NodeProcess process
+                ? process.undecidedForks()
+                : List.of();
+    }
+
+    /** Heals, and runs until the operator is asked about a fork, or else until the audit is over. */
+    public List<Fork> healAndAwaitForks() {
+        heal();
+        // The commit that begins the era, and the audit with it.
+        runFor(ofSeconds(3));
+        awaitNone(
+                () -> undecidedForks().isEmpty() ? inspector.unrest() : Optional.empty(),
+                () -> nodes.forEach(SimulatedNode::start));
+        return undecidedForks();
+    }
+
+    public void keep(Fork fork, Fork.Side side) {
+        requireNonNull(activeController().process())
+                .onController(controller -> controller.keep(Map.of(fork.partitionId(), side)));
     }
 
     /** The controllers' wall clock, which reads this at the simulation's start. */

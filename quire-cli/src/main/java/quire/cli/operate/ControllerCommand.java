@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quire.cli.recovery.KeepSideCommand;
 import quire.cli.recovery.MetadataLossPreview;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
@@ -25,7 +26,11 @@ import quire.quorum.QuorumStatus;
 @Command(
         name = "controller",
         description = "Inspect or change the controllers.",
-        subcommands = {ControllerCommand.ListAll.class, SetControllersCommand.class, ControllerCommand.AcceptLoss.class
+        subcommands = {
+            ControllerCommand.ListAll.class,
+            SetControllersCommand.class,
+            ControllerCommand.AcceptLoss.class,
+            KeepSideCommand.class
         })
 public final class ControllerCommand {
     /** @param status null if it didn't answer */

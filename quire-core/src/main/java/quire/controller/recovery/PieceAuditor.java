@@ -41,6 +41,7 @@ public final class PieceAuditor {
     private final Map<Integer, List<HeldPiece>> reports = new TreeMap<>();
     private final Map<Long, HeldPiece> firstPieces = new HashMap<>();
     private final Map<Integer, Question> unanswered = new HashMap<>();
+    private final ForkChoices choices = new ForkChoices();
     private final Queue<Route> routesFound = new ArrayDeque<>();
 
     /** They aren't examined again, or ordinary trims between two reports could keep an audit going for ever. */
@@ -72,8 +73,25 @@ public final class PieceAuditor {
         }
     }
 
+    /** The audit doesn't end until an operator has kept a side of each. */
+    public List<Fork> undecidedForks() {
+        return choices.undecided();
+    }
+
+    /** @param sides by partition, as the operator was shown them */
+    public void keep(Map<Long, Fork.Side> sides) {
+        sides.forEach(choices::keep);
+        hasNews = true;
+    }
+
     public void tick() {
         tick++;
+        if (!state.audit().routesInDoubt()) {
+            choices.clear();
+        } else if (choices.withdrawIf(partitionId -> state.catalog().routeOf(partitionId) == null)) {
+            // Their topics have been deleted.
+            hasNews = true;
+        }
         if (isUnderWay() && routesFound.isEmpty()) {
             state.topology().journals().stream().filter(this::isToBeAsked).forEach(this::ask);
         }
@@ -134,7 +152,7 @@ public final class PieceAuditor {
     }
 
     private void examine(PendingCommit pending) {
-        RepairPlan plan = new RepairPlan(state, reports.keySet(), firstPieces);
+        RepairPlan plan = new RepairPlan(state, reports.keySet(), firstPieces, choices);
         boolean allSound = plan.knowsAllJournals();
         for (var partition : unsoundPartitions().entrySet()) {
             // Each journal drops a deleted topic's pieces by itself.

@@ -1,12 +1,13 @@
 package quire.controller.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.moves.protocol.HeldPiece;
 import quire.feature.moves.protocol.PieceRepairs;
@@ -17,11 +18,14 @@ import quire.model.entry.SealedPiece;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
 /**
  * Compares partitions with what their journals hold, and collects the next repairs. It doesn't ask what was lost. A
  * partition is sound when its route names an open piece, every piece which that lists is whole, and there is no other.
+ *
+ * <p>It never chooses between two histories. After lost metadata, it sets aside only the messages that an operator has been shown.
  *
  * <p>Reports may be of different ages. That is safe because no partition leaves its journal during an audit, a piece takes no batch once
  * its route has gone on, and starts only rise.
@@ -31,6 +35,7 @@ final class RepairPlan {
     private final Topology topology;
     private final Set<Integer> reported;
     private final Map<Long, HeldPiece> firstPieces;
+    private final ForkChoices choices;
     private final boolean routesInDoubt;
     private final Map<Integer, PieceRepairs> repairs = new TreeMap<>();
     private final List<Route> routes = new ArrayList<>();
@@ -39,7 +44,8 @@ final class RepairPlan {
      * @param reported the journals whose pieces are known
      * @param firstPieces the answers to inquiries, by partition
      */
-    RepairPlan(ClusterState state, Set<Integer> reported, Map<Long, HeldPiece> firstPieces) {
+    RepairPlan(ClusterState state, Set<Integer> reported, Map<Long, HeldPiece> firstPieces, ForkChoices choices) {
+        this.choices = choices;
         this.firstPieces = firstPieces;
         this.state = state;
         this.topology = state.topology();
@@ -66,34 +72,18 @@ final class RepairPlan {
             return false;
         }
         HeldPiece routed = find(pieces, route.journal(), route.piece());
-        List<HeldPiece> heirs = pieces;
-        if (routesInDoubt && pieces.stream().anyMatch(this::isInAForgottenJournal)) {
-            // Reports leave out the open first piece of a partition whose route says that it has never moved.
-            HeldPiece first = routed != null || route.hasMoved() ? null : firstPieces.get(route.partitionId());
-            if (routed == null
-                    && !route.hasMoved()
-                    && first == null
-                    && state.versions().allows(2)) {
-                repairsIn(route.journal()).inquiries().add(route.partitionId());
-                return false;
-            }
-            List<HeldPiece> known = Stream.concat(Stream.ofNullable(first), pieces.stream())
-                    .filter(piece -> !isInAForgottenJournal(piece))
-                    .toList();
-            boolean mustStay = state.lineage().era().forkedJournals().contains(route.journal());
-            heirs = pieces.stream()
-                    .filter(piece -> !isInAForgottenJournal(piece) || (!mustStay && onlyAddsTo(known, piece)))
-                    .toList();
+        if (routesInDoubt && !hasOneHistory(route, routed, pieces)) {
+            return false;
         }
         if (routesInDoubt
-                && highest(heirs, Integer.MAX_VALUE) instanceof HeldPiece highest
+                && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest
                 && highest.number() >= route.piece() + (routed == null ? 0 : 1)) {
             routes.add(routeTo(highest, route));
             return false;
         }
         boolean awaitsSeals = askAgainForSeals(route, pieces);
         if (routed == null && route.hasMoved()) {
-            continueAgain(route, pieces, heirs);
+            continueAgain(route, pieces);
             return false;
         }
         if (routed != null && routed.sealed()) {
@@ -105,33 +95,88 @@ final class RepairPlan {
         return isWhole && !awaitsSeals && !hasOrphans && knowsAllJournals();
     }
 
-    private boolean isInAForgottenJournal(HeldPiece piece) {
-        return ForgottenJournals.isBroughtBack(topology.journal(piece.journal()), state);
+    /** If not, asks for what it takes to know, or asks the operator, or carries out the operator's choice. */
+    private boolean hasOneHistory(Route route, @Nullable HeldPiece routed, List<HeldPiece> pieces) {
+        List<HeldPiece> all = new ArrayList<>(pieces);
+        // Reports leave out the open first piece of a partition whose route says that it has never moved.
+        if (routed == null && !route.hasMoved()) {
+            if (!(firstPieces.get(route.partitionId()) instanceof HeldPiece first)) {
+                repairsIn(route.journal()).inquiries().add(route.partitionId());
+                return false;
+            }
+            if (first.extent().endOffset() > 0) {
+                all.add(first);
+            }
+        }
+        var histories = new Histories(all);
+        if (choices.keptOf(route.partitionId()) instanceof Fork.Side kept) {
+            var rest = new Histories(all.stream()
+                    .filter(piece -> kept.givesUp().stream().noneMatch(shown -> shown.covers(piece)))
+                    .toList());
+            if (rest.lastOfAll().orElse(null) instanceof HeldPiece last) {
+                return giveUpAllBut(last, rest, histories, route);
+            }
+        }
+        if (histories.agree()) {
+            choices.withdraw(route.partitionId());
+            return true;
+        }
+        choices.ask(new Fork(route.partitionId(), nameOf(route.partitionId()), histories.sidesFrom(route)));
+        return false;
     }
 
     /**
-     * A forgotten journal's piece may be of a history that an earlier loss gave up, or that a fork has left. Nothing says which, so it
-     * takes the route only if it lists each piece that is still open in a known journal. A sealed one shows that the partition had left.
+     * Returns whether only that history is left. No journal drops the piece that a route names, and the route can't go back. So it first
+     * goes beyond all pieces, where the partition is continued once the others are gone.
      */
-    private static boolean onlyAddsTo(List<HeldPiece> known, HeldPiece heir) {
-        return known.stream()
-                .filter(held -> !held.sealed() && held.extent().endOffset() > 0)
-                .allMatch(held -> heir.history().stream()
-                        .anyMatch(listed ->
-                                isAt(held, listed.journal(), listed.number()) && isPartOf(held.extent(), listed)));
+    private boolean giveUpAllBut(HeldPiece last, Histories rest, Histories all, Route route) {
+        List<HeldPiece> others = new ArrayList<>(rest.leftOutBy(last));
+        all.pieces().stream().filter(piece -> !rest.pieces().contains(piece)).forEach(others::add);
+        if (others.isEmpty()) {
+            return true;
+        }
+        if (last.isAt(route.journal(), route.piece()) || route.piece() > all.highestNumber() + 1) {
+            others.forEach(piece -> repairsIn(piece.journal()).orphans().add(piece.pieceId()));
+        } else {
+            routes.add(routeAfter(last, all.numberBeyondAll(), route));
+        }
+        return false;
     }
 
-    /** A sealed piece is continued where it lies, since that journal is known to work. */
+    private String nameOf(long partitionId) {
+        Topic topic = requireNonNull(state.catalog().topicOfPartition(partitionId));
+        return topic.name() + "-" + topic.indexOf(partitionId);
+    }
+
     private Route routeTo(HeldPiece piece, Route stale) {
-        int journal = piece.journal();
-        int home = topology.journal(journal).kind() == JournalKind.QUIET ? journal : stale.home();
         if (piece.sealed()) {
-            return new Route(piece.partitionId(), piece.number() + 1, journal, journal, piece.epochShift() + 1, home);
+            return routeAfter(piece, piece.number() + 1, stale);
         }
+        int journal = piece.journal();
         int from =
                 piece.history().isEmpty() ? journal : piece.history().getLast().journal();
         return new Route(
-                piece.partitionId(), piece.number(), journal, exists(from) ? from : journal, piece.epochShift(), home);
+                piece.partitionId(),
+                piece.number(),
+                journal,
+                exists(from) ? from : journal,
+                piece.epochShift(),
+                homeOf(piece, stale));
+    }
+
+    /** A piece is continued where it lies, since that journal is known to work. */
+    private Route routeAfter(HeldPiece piece, int number, Route stale) {
+        return new Route(
+                piece.partitionId(),
+                number,
+                piece.journal(),
+                piece.journal(),
+                piece.epochShift() + 1,
+                homeOf(piece, stale));
+    }
+
+    private int homeOf(HeldPiece piece, Route stale) {
+        return topology.journal(piece.journal()).kind() == JournalKind.QUIET ? piece.journal() : stale.home();
     }
 
     /** The question makes a leader look for pieces that a route has jumped over. Its successor wouldn't know of them. */
@@ -143,13 +188,13 @@ final class RepairPlan {
         return !unsealed.isEmpty();
     }
 
-    private void continueAgain(Route route, List<HeldPiece> pieces, List<HeldPiece> heirs) {
+    private void continueAgain(Route route, List<HeldPiece> pieces) {
         if (find(pieces, route.from(), route.piece() - 1) != null) {
             // The two journals do this by themselves, as in any move.
             repairsIn(route.journal());
         } else if (knowsAllJournals()) {
             PieceRepairs inTarget = repairsIn(route.journal());
-            HeldPiece survivor = highest(heirs, route.piece());
+            HeldPiece survivor = highest(pieces, route.piece());
             if (survivor != null) {
                 repairsIn(survivor.journal()).relays().add(new PieceRepairs.Relay(survivor.number(), route));
             } else {
@@ -177,7 +222,7 @@ final class RepairPlan {
             }
             SealedPiece held =
                     find(pieces, listed.journal(), listed.number()) instanceof HeldPiece piece ? piece.extent() : null;
-            SealedPiece survivor = held != null && isPartOf(held, listed) ? held : listed.emptied();
+            SealedPiece survivor = held != null && Histories.isPartOf(held, listed) ? held : listed.emptied();
             if (!listed.within(survivor).equals(listed)) {
                 repairsIn(open.journal()).holes().add(new Hole(open.pieceId(), survivor));
                 isWhole = false;
@@ -186,19 +231,12 @@ final class RepairPlan {
         return isWhole;
     }
 
-    /** A piece that has gone further than the list says, or on in another epoch, holds other messages than were acknowledged. */
-    private static boolean isPartOf(SealedPiece held, SealedPiece listed) {
-        return held.endOffset() == listed.endOffset()
-                ? held.lastEpoch() == listed.lastEpoch()
-                : held.endOffset() < listed.endOffset() && held.lastEpoch() <= listed.lastEpoch();
-    }
-
     /** @param open null for a first piece that has not been written */
     private boolean dropOrphans(@Nullable HeldPiece open, List<HeldPiece> pieces) {
         List<SealedPiece> listed = open == null ? List.of() : open.history();
         List<HeldPiece> orphans = pieces.stream()
                 .filter(piece -> !piece.equals(open))
-                .filter(piece -> listed.stream().noneMatch(row -> isAt(piece, row.journal(), row.number())))
+                .filter(piece -> listed.stream().noneMatch(row -> piece.isAt(row.journal(), row.number())))
                 .toList();
         orphans.forEach(orphan -> repairsIn(orphan.journal()).orphans().add(orphan.pieceId()));
         return !orphans.isEmpty();
@@ -228,12 +266,8 @@ final class RepairPlan {
 
     private static @Nullable HeldPiece find(List<HeldPiece> pieces, int journal, int number) {
         return pieces.stream()
-                .filter(piece -> isAt(piece, journal, number))
+                .filter(piece -> piece.isAt(journal, number))
                 .findFirst()
                 .orElse(null);
-    }
-
-    private static boolean isAt(HeldPiece piece, int journal, int number) {
-        return piece.journal() == journal && piece.number() == number;
     }
 }

@@ -7,6 +7,7 @@
  * IdFloors        picks ids, epochs and offsets above all that a lost history can have used
  * CatalogRescue   keeps the revoked logins and longer retentions that only the nodes remember, as SaferRows
  * PieceAuditor    brings routes and pieces back into agreement, by a RepairPlan
+ * Histories       tells whether a partition has a Fork, of which an operator keeps one side
  * </pre>
  *
  * <p>Which partitions must then jump is metadata, in {@link quire.model.metadata.AcceptedLosses}. A jump and a repair are moves, in

@@ -201,6 +201,7 @@ final class JournalCleaner implements JournalPart {
     CleaningPass passFor(long pieceId) {
         if (log != null
                 && log.isOpen()
+                && !node.cluster().audit().routesInDoubt()
                 && dueMillis(pieceId) <= journal.nowMillis()
                 && catalog.topicOfPartition(pieceId) instanceof Topic topic
                 && catalog.routeOf(PieceIds.partitionOf(pieceId)) instanceof Route route

@@ -1,6 +1,9 @@
 package quire.feature.moves;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -146,29 +149,42 @@ final class PieceRepairer {
     }
 
     private List<HeldPiece> movedPieces() {
-        return journal.replica().state().partitions().stream()
+        List<Partition> moved = journal.replica().state().partitions().stream()
                 .filter(held -> !PieceIds.isAnnex(held.id()) || held.piece().sealed())
                 .filter(held -> !held.piece().equals(Piece.FIRST)
                         || cluster.catalog().routes().get(held.id()) != null)
-                .map(this::describe)
+                .toList();
+        // Any of these may be the last of a history. With every sealed piece's list, a report would grow by the square
+        // of the moves.
+        Map<Long, Integer> highest = new HashMap<>();
+        if (cluster.audit().routesInDoubt()) {
+            moved.forEach(held ->
+                    highest.merge(PieceIds.partitionOf(held.id()), held.piece().number(), Math::max));
+        }
+        return moved.stream()
+                .map(held -> describe(
+                        held,
+                        Objects.equals(
+                                highest.get(PieceIds.partitionOf(held.id())),
+                                held.piece().number())))
                 .toList();
     }
 
     private HeldPiece firstPieceOf(long partitionId) {
         if (journal.replica().state().partition(PieceIds.of(partitionId, 0)) instanceof Partition held) {
-            return describe(held);
+            return describe(held, false);
         }
         var nothing = new SealedPiece(0, journal.id(), 0, 0, 0, 0, Long.MIN_VALUE, 0, 0);
         return new HeldPiece(partitionId, nothing, 0, false, List.of());
     }
 
-    private HeldPiece describe(Partition held) {
+    private HeldPiece describe(Partition held, boolean mayBeLast) {
         Piece piece = held.piece();
         return new HeldPiece(
                 PieceIds.partitionOf(held.id()),
                 held.asSealedPiece(journal.id()),
                 piece.epochShift(),
                 piece.sealed(),
-                piece.sealed() ? List.of() : piece.history());
+                piece.sealed() && !mayBeLast ? List.of() : piece.history());
     }
 }

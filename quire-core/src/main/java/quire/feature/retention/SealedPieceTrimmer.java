@@ -89,6 +89,10 @@ final class SealedPieceTrimmer {
                 || request.askerEpoch() < journals.get(request.asker()).epoch()) {
             return;
         }
+        // After lost metadata, a piece here may be of another history than the one that lists it.
+        if (node.cluster().audit().routesInDoubt()) {
+            return;
+        }
         List<Payload.Trim> trims = new ArrayList<>();
         List<Long> dropped = new ArrayList<>();
         List<ListedPiece> freed = new ArrayList<>();

@@ -23,6 +23,7 @@ import quire.http.inventory.InventoryShare;
 import quire.http.report.CatalogReport;
 import quire.http.report.ClusterReport;
 import quire.http.report.DoorReport;
+import quire.http.report.ForkReport;
 import quire.http.report.MoveReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.PiecesReport;
@@ -206,6 +207,19 @@ public final class ApiClient {
 
     public CatalogReport controllerCatalog() throws IOException {
         return Json.read(call("GET", "api/controller/catalog"), CatalogReport.class);
+    }
+
+    /** This very node must be the active controller, for this and for {@link #keepSide}. */
+    public ForkReport forks() throws IOException {
+        return Json.read(call("GET", "api/controller/forks"), ForkReport.class);
+    }
+
+    /** @param partition null for all that the report with this digest has */
+    public void keepSide(int side, @Nullable String partition, int digest) throws IOException {
+        call(
+                "POST",
+                "api/controller/keep-side?side=" + side + "&digest=" + digest
+                        + (partition == null ? "" : "&partition=" + escape(partition)));
     }
 
     /** @param nodes none to let the cluster choose */

@@ -63,6 +63,7 @@ public final class Diagnosis {
             lesser.add("no controller answers node " + askedNode + ", so what it says here may be out of date");
         }
         boolean hasMetadata = !survey.topology().nodes().isEmpty();
+        survey.reports().values().forEach(report -> grave.addAll(report.forks()));
         checkWrites(journals);
         checkMoves(journals);
         nodes.forEach(this::checkNode);

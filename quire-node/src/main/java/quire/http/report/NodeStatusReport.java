@@ -3,6 +3,7 @@ package quire.http.report;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import quire.storage.StoreStats;
  * @param reaches the nodes that have just answered it on the peer port; empty unless it was asked to try its links
  * @param diskHangs whether a trial flush has just failed or taken too long; it tries one when it tries its links
  * @param publicCertificate null unless it shows Kafka clients another than the node's own
+ * @param forks from the active controller: of which partitions an operator must keep a side. An older node leaves it out.
  */
 public record NodeStatusReport(
         int id,
@@ -42,8 +44,13 @@ public record NodeStatusReport(
         int givenUpFiles,
         Set<Integer> reaches,
         boolean diskHangs,
-        @Nullable String publicCertificate) {
+        @Nullable String publicCertificate,
+        List<String> forks) {
     private static final int STUCK_AFTER_SECONDS = 5;
+
+    public NodeStatusReport {
+        forks = Objects.requireNonNullElse(forks, List.of());
+    }
 
     public NodeStatusReport(
             int id,
@@ -54,7 +61,21 @@ public record NodeStatusReport(
             @Nullable QuorumStatus quorum,
             StoreStats storage,
             Set<Integer> reaches) {
-        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0, reaches, false, null);
+        this(
+                id,
+                uptimeMillis,
+                notReady,
+                warnings,
+                engine,
+                quorum,
+                storage,
+                0,
+                false,
+                0,
+                reaches,
+                false,
+                null,
+                List.of());
     }
 
     /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
@@ -117,7 +138,8 @@ public record NodeStatusReport(
                 givenUpFiles,
                 reaches,
                 diskHangs,
-                tls == null ? null : tls.folder().publicCertificate());
+                tls == null ? null : tls.folder().publicCertificate(),
+                quorum == null ? List.of() : ForkReport.summaryOf(node.undecidedForks()));
     }
 
     public boolean mayVote() {

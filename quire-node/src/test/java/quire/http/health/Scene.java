@@ -150,7 +150,8 @@ public final class Scene {
                         0,
                         was.reaches(),
                         true,
-                        null));
+                        null,
+                        List.of()));
         return this;
     }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quire.model.Outcome;
 import quire.model.entry.SealedPiece;
@@ -95,6 +97,51 @@ abstract class LossStory {
         cluster.healAndSettle();
         cluster.runFor(ofSeconds(3));
         assertPiecesAreInOrder(orders);
+    }
+
+    /** Their machines go back as a whole while all who knew better are down, so nobody can object. */
+    Runnable backUpControllersWithTheStoresOf(int... journals) {
+        cluster.runFor(ofSeconds(1));
+        Runnable rollBack = cluster.backUpControllers();
+        List<SimulatedNode> nodes = IntStream.of(journals)
+                .boxed()
+                .flatMap(journal -> nodesOf(journal).stream())
+                .sorted(Comparator.comparingInt(SimulatedNode::id))
+                .toList();
+        List<SimulatedDisk> disks = nodes.stream().map(SimulatedNode::copyDisk).toList();
+        return () -> {
+            cluster.nodes().forEach(SimulatedNode::kill);
+            rollBack.run();
+            for (int i = 0; i < nodes.size(); i++) {
+                nodes.get(i).replaceDisk(disks.get(i));
+                nodes.get(i).start();
+            }
+            cluster.runFor(ofSeconds(15));
+        };
+    }
+
+    void letTheOthersObjectAndAcceptTheLoss() {
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        assertThat(nodesOf(b)).allMatch(node -> orders.ledBy(node) == null);
+        cluster.acceptLossAtController();
+    }
+
+    /** The restart keeps the controller from telling which journals have gone on. */
+    void restartAllAndAcceptTheLoss() {
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.forksAtController()).isEmpty();
+        cluster.acceptLossAtController();
+    }
+
+    boolean isSetAside(String text) {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.filesHolding(text).stream())
+                .anyMatch(file -> file.startsWith("given-up-"));
     }
 
     /** One open piece, where the route says, and besides it only those that it lists. */

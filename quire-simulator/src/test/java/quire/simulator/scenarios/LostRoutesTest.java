@@ -13,7 +13,6 @@ import quire.model.OffsetGaps.Gap;
 import quire.model.Outcome;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.storage.disk.SimulatedDisk;
 
 /** The controllers go back to metadata from before some of a partition's moves. */
 class LostRoutesTest extends LossStory {
@@ -191,76 +190,31 @@ class LostRoutesTest extends LossStory {
                 .filter(partition -> partition.journal() == b)
                 .findAny()
                 .orElseThrow();
-        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        Runnable goOnUnawares = backUpControllersWithTheStoresOf(a);
         elsewhere.moveTo(cluster.createJournalOnAddedNodes());
         elsewhere.produce("there").awaitAcknowledged();
         goOnUnawares.run();
         write("on the fork");
 
         letTheOthersObjectAndAcceptTheLoss();
+        settle();
 
         assertThat(elsewhere.consumeAll()).containsExactly("there");
         assertThat(orders.consumeAll()).containsExactly("on the fork");
     }
 
     @Test
-    void aForgottenJournalDoesNotDisplaceWhatAPartitionHasWrittenOnAFork() {
-        write("0");
-        Runnable goOnUnawares = backUpControllersWithTheirStores();
-        orders.moveTo(cluster.createJournalOnAddedNodes());
-        write("there");
-        goOnUnawares.run();
-        write("on the fork");
-
-        letTheOthersObjectAndAcceptTheLoss();
-
-        assertThat(orders.consumeAll()).containsExactly("0", "on the fork");
-        assertThat(cluster.nodes().stream().flatMap(node -> node.filesHolding("there").stream()))
-                .anyMatch(file -> file.startsWith("given-up-"));
-    }
-
-    /** The restart keeps the controller from telling which journals have gone on. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aForgottenJournalDoesNotDisplaceAForkThatNobodyCanName(boolean hadMovedBefore) {
-        if (hadMovedBefore) {
-            orders.moveTo(b);
-            orders.moveTo(a);
-        }
-        write("0");
-        Runnable goOnUnawares = backUpControllersWithTheirStores();
-        orders.moveTo(cluster.createJournalOnAddedNodes());
-        write("there");
-        goOnUnawares.run();
-        write("on the fork");
-
-        restartAllAndAcceptTheLoss();
-
-        assertThat(orders.consumeAll()).containsExactly("0", "on the fork");
-    }
-
-    @Test
     void aForgottenJournalContinuesAPieceThatIsMerelyOld() {
         write("0");
-        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        Runnable goOnUnawares = backUpControllersWithTheStoresOf(a);
         orders.moveTo(cluster.createJournalOnAddedNodes());
         write("there");
         goOnUnawares.run();
 
         restartAllAndAcceptTheLoss();
+        settle();
 
         assertThat(orders.consumeAll()).containsExactly("0", "there");
-    }
-
-    private void restartAllAndAcceptTheLoss() {
-        cluster.heal();
-        cluster.runFor(ofSeconds(5));
-        cluster.nodes().forEach(SimulatedNode::kill);
-        cluster.heal();
-        cluster.runFor(ofSeconds(5));
-        assertThat(cluster.forksAtController()).isEmpty();
-        cluster.acceptLossAtController();
-        settle();
     }
 
     @Test
@@ -350,58 +304,16 @@ class LostRoutesTest extends LossStory {
     @Test
     void aPieceThatIsOpenAgainOnOldDisksIsSealedAgain() {
         write("0");
-        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        Runnable goOnUnawares = backUpControllersWithTheStoresOf(a);
         orders.moveTo(b);
         write("1");
         orders.moveTo(c);
         goOnUnawares.run();
 
         letTheOthersObjectAndAcceptTheLoss();
+        settle();
 
         assertThat(orders.consumeAll()).containsExactly("0", "1");
-    }
-
-    /** The two branches of the first piece end at the same offset, so only their epochs tell them apart. */
-    @Test
-    void ofTwoBranchesOnlyThatOfTheLaterPieceSurvives() {
-        Runnable goOnUnawares = backUpControllersWithTheirStores();
-        write("0");
-        orders.moveTo(b);
-        write("1");
-        goOnUnawares.run();
-        write("another 0");
-
-        letTheOthersObjectAndAcceptTheLoss();
-
-        assertThat(orders.consumeAll()).containsExactly("1");
-        assertThat(nodesOf(a).stream().flatMap(node -> node.filesHolding("another 0").stream()))
-                .anyMatch(file -> file.startsWith("given-up-"));
-    }
-
-    /** Their machines go back as a whole while all who knew better are down, so nobody can object. */
-    private Runnable backUpControllersWithTheirStores() {
-        cluster.runFor(ofSeconds(1));
-        Runnable rollBack = cluster.backUpControllers();
-        List<SimulatedDisk> disks = cluster.nodes().subList(0, 3).stream()
-                .map(SimulatedNode::copyDisk)
-                .toList();
-        return () -> {
-            cluster.nodes().forEach(SimulatedNode::kill);
-            rollBack.run();
-            for (int id = 0; id < 3; id++) {
-                cluster.node(id).replaceDisk(disks.get(id));
-                cluster.node(id).start();
-            }
-            cluster.runFor(ofSeconds(15));
-        };
-    }
-
-    private void letTheOthersObjectAndAcceptTheLoss() {
-        cluster.heal();
-        cluster.runFor(ofSeconds(5));
-        assertThat(nodesOf(b)).allMatch(node -> orders.ledBy(node) == null);
-        cluster.acceptLossAtController();
-        settle();
     }
 
     private void loseMetadata(Runnable rollBack) {

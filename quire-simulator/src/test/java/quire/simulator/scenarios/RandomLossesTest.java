@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quire.controller.recovery.Fork;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.model.OffsetGaps;
 
@@ -123,7 +124,21 @@ class RandomLossesTest {
                 cluster.runFor(ofMillis(random.nextInt(3000)));
                 cluster.node(random.nextInt(9)).restart();
             }
+            if (losesMetadata && !backups.isEmpty()) {
+                cluster.healAndAwaitForks().forEach(this::keepTheSideThatGivesUpOnlyDeletedMessages);
+            }
             settle();
+        }
+
+        /** An old disk may bring back a piece whose messages were deleted, and after lost metadata that looks like a fork. */
+        private void keepTheSideThatGivesUpOnlyDeletedMessages(Fork fork) {
+            cluster.keep(
+                    fork,
+                    fork.sides().stream()
+                            .filter(side -> side.givesUp().stream()
+                                    .allMatch(piece -> piece.endOffset() <= Math.max(start, piece.startOffset())))
+                            .findFirst()
+                            .orElseThrow(() -> new AssertionError("every side loses messages: " + fork)));
         }
 
         void check() {

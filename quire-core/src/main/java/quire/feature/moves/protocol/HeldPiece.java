@@ -10,7 +10,7 @@ import quire.model.entry.SealedPiece;
  * A piece as its own journal has it.
  *
  * @param extent what a successor would list for it
- * @param history left out if it is sealed, since only an open piece's list counts
+ * @param history left out if it is sealed, unless metadata was lost and its journal holds no later piece of the partition
  */
 public record HeldPiece(
         long partitionId, SealedPiece extent, int epochShift, boolean sealed, List<SealedPiece> history) {
@@ -21,6 +21,10 @@ public record HeldPiece(
 
     public int journal() {
         return extent.journal();
+    }
+
+    public boolean isAt(int inJournal, int withNumber) {
+        return journal() == inJournal && number() == withNumber;
     }
 
     public long pieceId() {
