@@ -6,7 +6,11 @@ import org.apache.kafka.coordinator.group.GroupConfig;
 /** What the coordinator gives a group without settings of its own, and DescribeConfigs reports. */
 public final class GroupDefaults {
     public static final int SESSION_TIMEOUT_MILLIS = 45_000;
-    public static final int HEARTBEAT_MILLIS = 3000;
+
+    /** As in Kafka. Some clients fail if they are assigned a new partition sooner than their metadata expires. */
+    public static final int CONSUMER_HEARTBEAT_MILLIS = 5000;
+
+    public static final int SHARE_HEARTBEAT_MILLIS = 3000;
 
     // With these three, a group's first member gets its partitions in the answer to its first request.
     public static final int INITIAL_REBALANCE_DELAY_MILLIS = 0;

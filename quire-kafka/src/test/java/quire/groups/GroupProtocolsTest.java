@@ -6,6 +6,8 @@ import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.eventually;
 
 import java.util.List;
+import java.util.Map;
+import quire.model.metadata.GroupSettings;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -146,6 +148,38 @@ class GroupProtocolsTest {
         ConsumerGroupDescribeResponseData described =
                 groups.ask(new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP)), 1);
         assertThat(described.groups().getFirst().members()).hasSize(1);
+    }
+
+    @Test
+    void aSettledMemberThatRepeatsItsSubscriptionIsAskedBackAtKafkasPace() {
+        var joined = heartbeat(joining().setSubscribedTopicNames(List.of(TOPIC)));
+        assertThat(joined.heartbeatIntervalMs()).isEqualTo(250);
+        var repeated = joining()
+                .setMemberEpoch(joined.memberEpoch())
+                .setSubscribedTopicNames(List.of(TOPIC))
+                .setTopicPartitions(joined.assignment().topicPartitions().stream()
+                        .map(topic -> new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                                .setTopicId(topic.topicId())
+                                .setPartitions(topic.partitions()))
+                        .toList());
+
+        assertThat(heartbeat(repeated).heartbeatIntervalMs()).isEqualTo(5000);
+        assertThat(heartbeat(repeated).heartbeatIntervalMs()).isEqualTo(5000);
+        assertThat(heartbeat(repeated.setSubscribedTopicNames(List.of())).heartbeatIntervalMs())
+                .isEqualTo(250);
+    }
+
+    @Test
+    void aMemberWithoutPartitionsKeepsToItsGroupsSetting() {
+        ClusterState cluster = groups.broker.cluster();
+        var settings = new Change.PutGroupSettings(
+                new GroupSettings(GROUP, Map.of("consumer.heartbeat.interval.ms", "1000")));
+        cluster.apply(new ChangeSet(cluster.version() + 1, List.of(settings)), ClusterState.Observer.NONE);
+        var request = joining().setSubscribedTopicNames(List.of("acme.missing"));
+
+        request.setMemberEpoch(heartbeat(request).memberEpoch());
+
+        assertThat(heartbeat(request).heartbeatIntervalMs()).isEqualTo(1000);
     }
 
     @Test

@@ -282,7 +282,7 @@ public final class MembershipApis {
                         // A client keeps its member id, so a late copy of its joining would take its partitions away.
                         context.requireClient();
                     }
-                    return turn.heartbeat(context, request);
+                    return turn.heartbeat(context, request, PROMPT_HEARTBEAT_MILLIS);
                 })
                 .exceptionally(failure -> {
                     Errors error = request.memberEpoch() > 0 && isDeferred(failure)
@@ -291,10 +291,7 @@ public final class MembershipApis {
                     return new ConsumerGroupHeartbeatResponseData()
                             .setErrorCode(error.code())
                             .setErrorMessage(ApiError.fromThrowable(failure).message());
-                })
-                .thenApply(response -> isInMotion(request, response)
-                        ? response.setHeartbeatIntervalMs(PROMPT_HEARTBEAT_MILLIS)
-                        : response);
+                });
     }
 
     private CompletableFuture<ShareGroupHeartbeatResponseData> shareHeartbeat(
@@ -312,14 +309,5 @@ public final class MembershipApis {
                 .exceptionally(failure -> new ShareGroupHeartbeatResponseData()
                         .setErrorCode(errorFor(failure).code())
                         .setErrorMessage(ApiError.fromThrowable(failure).message()));
-    }
-
-    /** Each step of a rebalance waits for a heartbeat, so a member that has just taken one is asked back early. */
-    private static boolean isInMotion(
-            ConsumerGroupHeartbeatRequestData request, ConsumerGroupHeartbeatResponseData response) {
-        return response.errorCode() == Errors.NONE.code()
-                && (response.assignment() != null
-                        || request.subscribedTopicNames() != null
-                        || request.subscribedTopicRegex() != null);
     }
 }

@@ -72,17 +72,17 @@ public record EmbeddedGroupCoordinator(
             CONSUMER_GROUP_SESSION_TIMEOUT_MS_CONFIG,
             GroupDefaults.SESSION_TIMEOUT_MILLIS,
             CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG,
-            GroupDefaults.HEARTBEAT_MILLIS,
+            GroupDefaults.CONSUMER_HEARTBEAT_MILLIS,
             CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG,
-            GroupDefaults.HEARTBEAT_MILLIS);
+            GroupDefaults.CONSUMER_HEARTBEAT_MILLIS);
 
     private static final Map<String, Object> SHARE_SETTINGS = Map.of(
             GroupCoordinatorConfig.SHARE_GROUP_ASSIGNORS_CONFIG, QueueAssignor.class.getName(),
             GroupCoordinatorConfig.SHARE_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG, GroupDefaults.OFFLOADS_ASSIGNOR,
             GroupCoordinatorConfig.SHARE_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG, GroupDefaults.ASSIGNMENT_INTERVAL_MILLIS,
             GroupCoordinatorConfig.SHARE_GROUP_SESSION_TIMEOUT_MS_CONFIG, GroupDefaults.SESSION_TIMEOUT_MILLIS,
-            GroupCoordinatorConfig.SHARE_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.HEARTBEAT_MILLIS,
-            GroupCoordinatorConfig.SHARE_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.HEARTBEAT_MILLIS,
+            GroupCoordinatorConfig.SHARE_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.SHARE_HEARTBEAT_MILLIS,
+            GroupCoordinatorConfig.SHARE_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, GroupDefaults.SHARE_HEARTBEAT_MILLIS,
             // The library allows no more members, and no earlier retry of a start that a failover has cut short.
             GroupCoordinatorConfig.SHARE_GROUP_MAX_SIZE_CONFIG, 1000,
             GroupCoordinatorConfig.SHARE_GROUP_INITIALIZE_RETRY_INTERVAL_MS_CONFIG,

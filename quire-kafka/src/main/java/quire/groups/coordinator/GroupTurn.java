@@ -2,6 +2,7 @@ package quire.groups.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -86,9 +87,14 @@ public final class GroupTurn {
         joined = true;
     }
 
+    /**
+     * Each step of a rebalance waits for a heartbeat, so a member that has just taken one is asked back after {@code promptMillis}.
+     * That goes by the member's state and not by the request, since some clients repeat their subscription in every one.
+     */
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> heartbeat(
-            RequestContext context, ConsumerGroupHeartbeatRequestData request) {
+            RequestContext context, ConsumerGroupHeartbeatRequestData request, int promptMillis) {
         requireLoaded();
+        ConsumerGroupMember before = member(request.memberId());
         shard.patterns.choosePattern(request, caller);
         admission().heartbeat(caller, request);
         shard.patterns.noteHeartbeat(request, caller);
@@ -96,7 +102,15 @@ public final class GroupTurn {
         // A group's first heartbeat has only now made it.
         library.scheduler().runEvents();
         shard.patterns.noteHeartbeat(request, caller);
-        return answer;
+        boolean hasTakenAStep = request.memberEpoch() == 0
+                || (request.memberEpoch() > 0 && !Objects.equals(before, member(request.memberId())));
+        return answer.thenApply(response -> hasTakenAStep && response.errorCode() == Errors.NONE.code()
+                ? response.setHeartbeatIntervalMs(promptMillis)
+                : response);
+    }
+
+    private @Nullable ConsumerGroupMember member(String memberId) {
+        return shard.group(groupId) instanceof ConsumerGroup group ? group.members().get(memberId) : null;
     }
 
     boolean hasJoined() {

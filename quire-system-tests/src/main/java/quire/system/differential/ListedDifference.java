@@ -79,7 +79,7 @@ enum ListedDifference {
                     && it.eitherBeside("records").isEmpty()
                     && !it.eitherBeside("logStartOffset").equals("0")),
     CLIENT_SOFTWARE("ApiVersions errorCode", it -> it.is("INVALID_REQUEST", "NONE")),
-    PROMPT_HEARTBEATS("ConsumerGroupHeartbeat heartbeatIntervalMs", it -> it.is("3000", "250")),
+    PROMPT_HEARTBEATS("ConsumerGroupHeartbeat heartbeatIntervalMs", it -> it.is("5000", "250")),
     SIZES(
             "DescribeLogDirs .*partitionSize",
             it -> it.is("\\d+", "\\d+") && Long.parseLong(it.quire()) < Long.parseLong(it.kafka())),

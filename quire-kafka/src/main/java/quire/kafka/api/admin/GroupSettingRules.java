@@ -39,7 +39,7 @@ final class GroupSettingRules {
                     "A member that is silent for so long is dropped."),
             number(
                     GroupConfig.CONSUMER_HEARTBEAT_INTERVAL_MS_CONFIG,
-                    GroupDefaults.HEARTBEAT_MILLIS,
+                    GroupDefaults.CONSUMER_HEARTBEAT_MILLIS,
                     1000,
                     15_000,
                     "How often members are asked back."),
@@ -61,7 +61,7 @@ final class GroupSettingRules {
                     "A worker that is silent for so long is dropped."),
             number(
                     GroupConfig.SHARE_HEARTBEAT_INTERVAL_MS_CONFIG,
-                    GroupDefaults.HEARTBEAT_MILLIS,
+                    GroupDefaults.SHARE_HEARTBEAT_MILLIS,
                     1000,
                     15_000,
                     "How often workers are asked back."),

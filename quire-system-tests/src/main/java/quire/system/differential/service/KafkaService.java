@@ -46,8 +46,6 @@ public final class KafkaService implements ComparedService {
             log.cleaner.dedupe.buffer.size=4194304
             # As in Quire.
             group.initial.rebalance.delay.ms=0
-            group.consumer.heartbeat.interval.ms=3000
-            group.consumer.min.heartbeat.interval.ms=3000
             group.consumer.assignor.offload.enable=false
             # Nothing here may depend on the time.
             group.consumer.assignment.interval.ms=0
