@@ -1,5 +1,5 @@
 # Settled members were asked back every 250 ms
-<!-- index: Bugs: groups | a repeated subscription passed for a step of a rebalance, and a pace of 3 s crashed a client -->
+<!-- index: Consumer groups and queues | a repeated subscription passed for a step of a rebalance, and a pace of 3 s crashed a client -->
 
 **Found** by an independent test with other people's clients. Partitions were added under Platformatic's consumers, and 17 of 18 died of a `TypeError`. On Kafka none of 24 did.
 A spare member of franz-go sent 40 requests in 10 s, against 2 on Kafka.

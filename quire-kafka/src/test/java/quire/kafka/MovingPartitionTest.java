@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.kafka.cluster.PartitionLocator;
 import quire.model.metadata.Change;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Route;
@@ -105,6 +106,54 @@ class MovingPartitionTest {
         write(producer, ORDERS, 0, batch("paid"));
 
         assertThat(values(reply())).containsExactly("paid");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no wait", "no least size", "a request behind it", "a slow move"})
+    void norDoesOneThatWouldNotWaitSoLongForMessages(String reason) throws InterruptedException {
+        write(producer, ORDERS, 0, batch("paid"));
+        Route route = node.broker.beginMove(topic, 0, 1);
+        consumer.send(
+                switch (reason) {
+                    case "no wait" -> fetch(topic, 0).setMaxWaitMs(0);
+                    case "no least size" -> fetch(topic, 0).setMinBytes(0);
+                    default -> fetch(topic, 0);
+                });
+        if (reason.equals("a request behind it")) {
+            consumer.send(new MetadataRequestData());
+        }
+        awaitParked();
+        Thread.sleep(reason.equals("a slow move") ? 2 * PartitionLocator.EARLY_MILLIS : 100);
+
+        node.broker.finishMove(route);
+
+        assertThat(values(reply())).containsExactly("paid");
+    }
+
+    @Test
+    void aLookUpWaitsForASlowMoveBetweenTwoJournalsLedHere() throws InterruptedException {
+        write(producer, ORDERS, 0, batch("paid"));
+        Route route = node.broker.beginMove(topic, 0, 1);
+        consumer.send(latestOffset(), LIST_OFFSETS_VERSION);
+        Thread.sleep(2 * PartitionLocator.EARLY_MILLIS);
+
+        node.broker.finishMove(route);
+
+        assertThat(listed()).extracting("errorCode", "offset").containsExactly((short) 0, 1L);
+    }
+
+    @Test
+    void aLookUpThatSuchAMoveInterruptsIsMadeAgain() {
+        write(producer, ORDERS, 0, batch("paid"));
+        var confirmation = new CompletableFuture<Boolean>();
+        node.broker.confirmed = confirmation;
+        consumer.send(latestOffset(), LIST_OFFSETS_VERSION);
+        await("the look-up waits for its followers", () -> confirmation.getNumberOfDependents() > 0);
+
+        node.broker.finishMove(node.broker.beginMove(topic, 0, 1));
+        confirmation.complete(true);
+
+        assertThat(listed()).extracting("errorCode", "offset").containsExactly((short) 0, 1L);
     }
 
     @Test

@@ -5,7 +5,11 @@ import static quire.kafka.cluster.PartitionLocator.NOT_LEADER;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +40,7 @@ public final class ConfirmingLocator {
             return makeCertain(questions, found, executor);
         }
         return pendingLeaderships
-                .await(questions, this::isEarly, executor)
+                .await(questions, this::patienceMillis, executor)
                 .thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
     }
 
@@ -59,16 +63,51 @@ public final class ConfirmingLocator {
         });
     }
 
-    /** Completes once those that are about to be served here are, or after {@link PartitionLocator#EARLY_MILLIS}. */
+    /** Completes once those that are about to be served here are, or after {@link PartitionLocator#patienceMillis}. */
     public CompletableFuture<Void> awaitArrivals(List<Question> questions, Executor executor) {
         return questions.isEmpty()
                 ? WatchedFuture.completedFuture(null)
-                : pendingLeaderships.await(questions, this::isEarly, executor);
+                : pendingLeaderships.await(questions, this::patienceMillis, executor);
     }
 
-    private boolean isEarly(Question question) {
+    private int patienceMillis(Question question) {
         return locator.locate(question.partition(), question.leaderEpoch()).equals(NOT_LEADER)
-                && locator.routeIfExpectedHere(question.partition(), question.leaderEpoch()) != null;
+                        && locator.routeIfExpectedHere(question.partition(), question.leaderEpoch())
+                                instanceof Route route
+                ? locator.patienceMillis(route)
+                : 0;
+    }
+
+    /**
+     * Makes a look-up again if one of its partitions has passed between this node's journals meanwhile, since the first answer
+     * may then say "not leader". So the look-up must change nothing.
+     */
+    public <T> CompletableFuture<T> acrossMoves(
+            List<Question> questions, Supplier<CompletableFuture<T>> lookUp, Executor executor) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PartitionLocator.STAYING_MILLIS);
+        return acrossMoves(questions, lookUp, deadlineNanos, executor);
+    }
+
+    private <T> CompletableFuture<T> acrossMoves(
+            List<Question> questions, Supplier<CompletableFuture<T>> lookUp, long deadlineNanos, Executor executor) {
+        Set<Route> before = routesThatStay(questions);
+        return lookUp.get()
+                .thenComposeAsync(
+                        answer -> before.containsAll(routesThatStay(questions)) || System.nanoTime() - deadlineNanos > 0
+                                ? WatchedFuture.completedFuture(answer)
+                                : acrossMoves(questions, lookUp, deadlineNanos, executor),
+                        executor);
+    }
+
+    private Set<Route> routesThatStay(List<Question> questions) {
+        Set<Route> routes = new HashSet<>();
+        for (Question question : questions) {
+            if (locator.routeIfExpectedHere(question.partition(), PartitionLocator.NO_EPOCH) instanceof Route route
+                    && locator.staysHere(route)) {
+                routes.add(route);
+            }
+        }
+        return routes;
     }
 
     private CompletableFuture<List<Location>> makeCertain(

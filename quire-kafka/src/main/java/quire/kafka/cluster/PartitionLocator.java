@@ -32,6 +32,8 @@ public final class PartitionLocator {
 
     /** How long a fetch or a look-up waits for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
     public static final int EARLY_MILLIS = 300;
+    /** The same, for one that {@linkplain #staysHere stays here}. It allows for slow followers, and for a client's timeout of 3 s. */
+    public static final int STAYING_MILLIS = 2500;
     /** For how long after a move a partition {@linkplain RecentArrivals#hasJustArrived has just arrived}. */
     public static final int RECENT_MILLIS = 10_000;
 
@@ -252,6 +254,16 @@ public final class PartitionLocator {
         Route route = routing.routes().of(topic, partition.index());
         JournalRow row = routing.topology().journal(route.journal());
         return isElectedTo(row.id()) || clientEpoch > route.clientEpoch(row.epoch()) ? route : null;
+    }
+
+    /** Whether this node leads both journals of the partition's last move. No other node could serve it, so a refusal helps nobody. */
+    public boolean staysHere(Route route) {
+        return route.hasMoved() && isElectedTo(route.journal()) && isElectedTo(route.from());
+    }
+
+    /** How long to wait for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
+    public int patienceMillis(Route route) {
+        return staysHere(route) ? STAYING_MILLIS : EARLY_MILLIS;
     }
 
     private boolean isElectedTo(int journal) {

@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import quire.broker.Broker;
 import quire.model.WatchedFuture;
 
@@ -34,34 +35,39 @@ final class PendingLeaderships implements Broker.Listener {
         return System.nanoTime() - news.atNanos() < TimeUnit.MILLISECONDS.toNanos(PartitionLocator.RECENT_MILLIS);
     }
 
-    /** Completes once each has ceased to be early, or after {@link PartitionLocator#EARLY_MILLIS}. */
-    <T> CompletableFuture<Void> await(List<T> partitions, Predicate<T> isEarly, Executor executor) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PartitionLocator.EARLY_MILLIS);
+    /**
+     * Completes once each has ceased to be early, or has been waited for long enough.
+     *
+     * @param patienceMillis counted from this call, and 0 for a partition that isn't early
+     */
+    <T> CompletableFuture<Void> await(List<T> partitions, ToIntFunction<T> patienceMillis, Executor executor) {
+        long startNanos = System.nanoTime();
         Iterator<T> rest = partitions.iterator();
-        return awaitFrom(rest.next(), rest, isEarly, deadlineNanos, executor);
+        ToLongFunction<T> leftNanos = partition ->
+                TimeUnit.MILLISECONDS.toNanos(patienceMillis.applyAsInt(partition)) - (System.nanoTime() - startNanos);
+        return awaitFrom(rest.next(), rest, leftNanos, executor);
     }
 
     /** It waits for one at a time, so that news of other partitions costs little however many it was asked about. */
     private <T> CompletableFuture<Void> awaitFrom(
-            T first, Iterator<T> rest, Predicate<T> isEarly, long deadlineNanos, Executor executor) {
+            T first, Iterator<T> rest, ToLongFunction<T> leftNanos, Executor executor) {
         // It listens before it looks, or news between the two would be missed.
         var news = new WatchedFuture<Void>();
         waiting.add(news);
         T awaited = first;
-        boolean early = isEarly.test(awaited);
-        while (!early && rest.hasNext()) {
+        long nanos = leftNanos.applyAsLong(awaited);
+        while (nanos <= 0 && rest.hasNext()) {
             awaited = rest.next();
-            early = isEarly.test(awaited);
+            nanos = leftNanos.applyAsLong(awaited);
         }
-        long leftNanos = deadlineNanos - System.nanoTime();
-        if (!early || leftNanos <= 0) {
+        if (nanos <= 0) {
             waiting.remove(news);
             return WatchedFuture.completedFuture(null);
         }
         T next = awaited;
-        return news.completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS)
+        return news.completeOnTimeout(null, nanos, TimeUnit.NANOSECONDS)
                 .whenComplete((_, _) -> waiting.remove(news))
-                .thenComposeAsync(_ -> awaitFrom(next, rest, isEarly, deadlineNanos, executor), executor);
+                .thenComposeAsync(_ -> awaitFrom(next, rest, leftNanos, executor), executor);
     }
 
     @Override

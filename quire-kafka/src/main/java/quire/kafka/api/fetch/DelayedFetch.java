@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
-import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.compat.ConsumerProfile;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.LongPollTimers;
@@ -226,15 +225,22 @@ final class DelayedFetch implements Runnable {
             waitForMemory();
         } else if (records.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !response.results.refusesAny()) {
             waitForBucket();
-        } else if (due || immediate || records.sizeBytes() >= minBytes || records.shouldNotWait()) {
+        } else if ((due || immediate || records.sizeBytes() >= minBytes || records.shouldNotWait())
+                && !response.awaitsOnlyAMoveOnThisNode()) {
             confirmAndAnswer(response);
         } else {
-            if (response.hasEarlyCursors() && earlyDeadline == null) {
-                earlyDeadline = new LongPollTimers.Alarm(this::giveUpOnArrivals);
-                loop.timers().set(earlyDeadline, PartitionLocator.EARLY_MILLIS);
-            }
+            limitWaitForArrivals(response);
             park();
         }
+    }
+
+    private void limitWaitForArrivals(FetchResponseBuilder response) {
+        response.millisLeftForEarlyCursors().ifPresent(millis -> {
+            if (earlyDeadline == null) {
+                earlyDeadline = new LongPollTimers.Alarm(this::giveUpOnArrivals);
+            }
+            loop.timers().set(earlyDeadline, millis);
+        });
     }
 
     private void park() {

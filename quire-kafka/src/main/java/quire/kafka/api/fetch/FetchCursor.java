@@ -45,6 +45,9 @@ final class FetchCursor {
 
     /** Until when it may wait for this node to start serving its partition; 0 if it doesn't. */
     long earlyUntilNanos;
+
+    /** The piece that {@link #earlyUntilNanos} is for. A later move is waited for afresh. */
+    int awaitedPiece;
     /** Its part of the reply being put together. */
     @Nullable
     FetchPartitionResult result;

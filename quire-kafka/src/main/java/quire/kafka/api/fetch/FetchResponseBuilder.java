@@ -3,6 +3,7 @@ package quire.kafka.api.fetch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -52,8 +53,26 @@ final class FetchResponseBuilder {
         return !doubtful.isEmpty();
     }
 
-    boolean hasEarlyCursors() {
-        return !early.isEmpty();
+    /** How much longer the partitions that are arriving are waited for. Empty if there are none. */
+    OptionalInt millisLeftForEarlyCursors() {
+        long nowNanos = System.nanoTime();
+        return early.stream()
+                .filter(cursor -> cursor.earlyUntilNanos != 0)
+                .mapToInt(cursor -> (int) Math.max(1, Math.ceilDiv(cursor.earlyUntilNanos - nowNanos, 1_000_000)))
+                .max();
+    }
+
+    /** Whether an answer now would have no records, and would have to refuse a partition that this node goes on leading. */
+    boolean awaitsOnlyAMoveOnThisNode() {
+        return !early.isEmpty()
+                && !hasWaitedForEarlyCursors
+                && records.sizeBytes() == 0
+                && !results.refusesAny()
+                && early.stream()
+                        .anyMatch(cursor -> cursor.earlyUntilNanos != 0
+                                && session.locator.routeIfExpectedHere(cursor.partition, cursor.leaderEpoch)
+                                        instanceof Route route
+                                && session.locator.staysHere(route));
     }
 
     /** Those that are still early at the end are refused rather than listed as empty. A session's are refused next time. */
@@ -93,8 +112,10 @@ final class FetchResponseBuilder {
             cursor.earlyUntilNanos = 0;
             return false;
         }
-        if (cursor.earlyUntilNanos == 0 && (cursor.watch == null || route.piece() != cursor.piece)) {
-            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PartitionLocator.EARLY_MILLIS);
+        boolean isAwaited = cursor.earlyUntilNanos != 0 && cursor.awaitedPiece == route.piece();
+        if (!isAwaited && (cursor.watch == null || route.piece() != cursor.piece)) {
+            cursor.awaitedPiece = route.piece();
+            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(session.locator.patienceMillis(route));
         }
         session.watches.attach(cursor, route);
         return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
@@ -204,7 +225,8 @@ final class FetchResponseBuilder {
         var questions = doubtful.stream()
                 .map(result -> new PartitionLocator.Question(result.cursor.partition, result.cursor.leaderEpoch))
                 .toList();
-        return session.locator.confirming().locateForCertain(questions, loop);
+        var confirming = session.locator.confirming();
+        return confirming.acrossMoves(questions, () -> confirming.locateForCertain(questions, loop), loop);
     }
 
     void settleDoubts(List<Location> locations) {

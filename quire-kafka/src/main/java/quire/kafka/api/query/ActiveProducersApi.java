@@ -65,10 +65,9 @@ public record ActiveProducersApi(PartitionLocator locator) {
                 .flatMap(topic -> topic.partitionIndexes().stream()
                         .map(index -> new Question(PartitionRef.named(topic.name(), index), PartitionLocator.NO_EPOCH)))
                 .toList();
-        return locator.seenBy(context.caller(), AclOperation.READ)
-                .confirming()
-                .locateReplicasForCertain(questions, context.executor())
-                .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
+        var confirming = locator.seenBy(context.caller(), AclOperation.READ).confirming();
+        return confirming.acrossMoves(questions, () -> confirming.locateReplicasForCertain(questions, context.executor())
+                .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor()), context.executor());
     }
 
     private CompletableFuture<DescribeProducersResponseData> answer(

@@ -53,10 +53,9 @@ public record EpochEndApi(PartitionLocator locator) {
                         PartitionRef.named(topic.topic(), wanted.partition()), wanted.currentLeaderEpoch()));
             }
         }
-        return locator.seenBy(context.caller())
-                .confirming()
-                .locateForCertain(questions, context.executor())
-                .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor());
+        var confirming = locator.seenBy(context.caller()).confirming();
+        return confirming.acrossMoves(questions, () -> confirming.locateForCertain(questions, context.executor())
+                .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor()), context.executor());
     }
 
     private CompletableFuture<OffsetForLeaderEpochResponseData> answer(

@@ -80,10 +80,9 @@ public record ListOffsetsApi(PartitionLocator locator) {
                 }
             }
         }
-        return locator.seenBy(context.caller())
-                .confirming()
-                .locateForCertain(questions, context.executor())
-                .thenComposeAsync(found -> answer(context, request, found.iterator(), repeated), context.executor());
+        var confirming = locator.seenBy(context.caller()).confirming();
+        return confirming.acrossMoves(questions, () -> confirming.locateForCertain(questions, context.executor())
+                .thenComposeAsync(found -> answer(context, request, found.iterator(), repeated), context.executor()), context.executor());
     }
 
     private CompletableFuture<ListOffsetsResponseData> answer(
