@@ -7,7 +7,6 @@ import static quire.groups.GroupsFixture.eventually;
 
 import java.util.List;
 import java.util.Map;
-import quire.model.metadata.GroupSettings;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -47,6 +46,7 @@ import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.GroupSettings;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
 
@@ -172,8 +172,8 @@ class GroupProtocolsTest {
     @Test
     void aMemberWithoutPartitionsKeepsToItsGroupsSetting() {
         ClusterState cluster = groups.broker.cluster();
-        var settings = new Change.PutGroupSettings(
-                new GroupSettings(GROUP, Map.of("consumer.heartbeat.interval.ms", "1000")));
+        var settings =
+                new Change.PutGroupSettings(new GroupSettings(GROUP, Map.of("consumer.heartbeat.interval.ms", "1000")));
         cluster.apply(new ChangeSet(cluster.version() + 1, List.of(settings)), ClusterState.Observer.NONE);
         var request = joining().setSubscribedTopicNames(List.of("acme.missing"));
 

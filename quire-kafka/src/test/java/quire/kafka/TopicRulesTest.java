@@ -11,17 +11,23 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +72,47 @@ class TopicRulesTest {
             assertThat(consumer.offsetsForTimes(Map.of(ORDERS, now)).get(ORDERS))
                     .extracting("offset", "timestamp")
                     .containsExactly(1L, now + HOUR / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none, key", "zstd, key", "none, timestamp", "gzip, timestamp"})
+    void onlyTheMessageThatBreaksARuleIsReportedAsInvalid(String codec, String fault) throws Exception {
+        create(Map.of("cleanup.policy", "compact"));
+        List<Future<RecordMetadata>> sent = new ArrayList<>();
+        try (var producer = node.producer(Map.of("linger.ms", 60_000, "compression.type", codec))) {
+            for (int i = 0; i < 3; i++) {
+                long timestamp = i == 1 && fault.equals("timestamp") ? now + 2 * HOUR : now;
+                String key = i == 1 && fault.equals("key") ? null : "key";
+                sent.add(producer.send(new ProducerRecord<>(ORDERS.topic(), 0, timestamp, key, "value")));
+            }
+        }
+
+        assertThatThrownBy(sent.get(1)::get)
+                .cause()
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining(fault);
+        for (var neighbour : List.of(sent.getFirst(), sent.getLast())) {
+            assertThatThrownBy(neighbour::get).cause().isNotInstanceOf(ApiException.class);
+        }
+        assertThat(appended).isEmpty();
+    }
+
+    @Test
+    void aReplyBlamesABoundedNumberOfMessages() throws Exception {
+        create(Map.of("cleanup.policy", "compact"));
+        try (var client = new RawClient(node.port)) {
+            var keyless = Stream.generate(() -> new SimpleRecord(now, null, new byte[0]))
+                    .limit(40_000);
+            Requests.send(
+                    client,
+                    ORDERS.topic(),
+                    0,
+                    MemoryRecords.withRecords(Compression.NONE, keyless.toArray(SimpleRecord[]::new)));
+
+            var answer = Requests.acknowledgement(client);
+            assertThat(answer.recordErrors()).hasSize(16_384);
+            assertThat(answer.logStartOffset()).isZero();
         }
     }
 

@@ -110,7 +110,9 @@ public final class GroupTurn {
     }
 
     private @Nullable ConsumerGroupMember member(String memberId) {
-        return shard.group(groupId) instanceof ConsumerGroup group ? group.members().get(memberId) : null;
+        return shard.group(groupId) instanceof ConsumerGroup group
+                ? group.members().get(memberId)
+                : null;
     }
 
     boolean hasJoined() {

@@ -1,14 +1,18 @@
 package quire.kafka.batch;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
@@ -74,9 +78,44 @@ public record BatchRules(
         if (objectionToTimes(earliest, latest, nowMillis) instanceof ApiException objection) {
             return objection;
         }
-        return needsKeys && !contents.allHaveKeys()
-                ? new InvalidRecordException("The topic is compacted, so every message needs a key.")
-                : null;
+        return needsKeys && !contents.allHaveKeys() ? missingKey() : null;
+    }
+
+    /** Whether {@link #objectionTo} objected to some of the batch's messages, and not to the batch as a whole. */
+    public static boolean concernsMessages(ApiException objection) {
+        return objection instanceof InvalidRecordException || objection instanceof InvalidTimestampException;
+    }
+
+    /**
+     * Names the first messages that break the rules, so that a client needn't report the others as invalid too.
+     *
+     * @param batch has passed {@link BatchValidator}
+     */
+    public List<BatchIndexAndErrorMessage> offenders(byte[] batch, long nowMillis, int most, Inflation inflation) {
+        List<BatchIndexAndErrorMessage> offenders = new ArrayList<>();
+        try (var records = new RecordScanner(batch, inflation)) {
+            while (offenders.size() < most && records.next()) {
+                if (objectionTo(records, nowMillis) instanceof ApiException objection) {
+                    offenders.add(new BatchIndexAndErrorMessage()
+                            .setBatchIndex((int) records.offsetDelta())
+                            .setBatchIndexErrorMessage(objection.getMessage()));
+                }
+            }
+        }
+        return offenders;
+    }
+
+    private @Nullable ApiException objectionTo(RecordScanner record, long nowMillis) {
+        if (needsKeys && !record.hasKey()) {
+            return missingKey();
+        }
+        return record.timestamp() == RecordBatch.NO_TIMESTAMP
+                ? null
+                : objectionToTimes(record.timestamp(), record.timestamp(), nowMillis);
+    }
+
+    private static ApiException missingKey() {
+        return new InvalidRecordException("The topic is compacted, so every message needs a key.");
     }
 
     private @Nullable ApiException objectionToTimes(long earliest, long latest, long nowMillis) {

@@ -86,7 +86,7 @@ final class GroupSettingRules {
                     ConfigType.STRING,
                     "read_uncommitted",
                     ConfigDef.ValidString.in("read_committed", "read_uncommitted"),
-                    "Without transactions, both give the same."),
+                    "With read_committed, workers get no message of an open or aborted transaction."),
             number(
                     QueueSettings.LOCK_MS,
                     QUEUE.lockMillis(),

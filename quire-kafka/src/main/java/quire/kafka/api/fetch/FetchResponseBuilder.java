@@ -115,7 +115,8 @@ final class FetchResponseBuilder {
         boolean isAwaited = cursor.earlyUntilNanos != 0 && cursor.awaitedPiece == route.piece();
         if (!isAwaited && (cursor.watch == null || route.piece() != cursor.piece)) {
             cursor.awaitedPiece = route.piece();
-            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(session.locator.patienceMillis(route));
+            cursor.earlyUntilNanos =
+                    System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(session.locator.patienceMillis(route));
         }
         session.watches.attach(cursor, route);
         return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;

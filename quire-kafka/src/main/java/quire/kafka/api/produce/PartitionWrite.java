@@ -1,6 +1,8 @@
 package quire.kafka.api.produce;
 
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
@@ -20,6 +22,7 @@ import quire.kafka.batch.BatchRules;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
 import quire.kafka.batch.MessagesDigest;
+import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
@@ -34,6 +37,13 @@ final class PartitionWrite implements Consumer<AppendResult> {
     private static final int FIRST_VERSION_WITH_ZSTD = 7;
     private static final int FIRST_VERSION_WITH_HINTS = 10;
     private static final int FIRST_VERSION_WITH_ABORTABLE = 11;
+
+    /** As in Kafka. A producer tells by the partition's start whether retention has taken its last batch. */
+    private static final Set<Errors> ERRORS_WITH_START = EnumSet.of(
+            Errors.INVALID_RECORD,
+            Errors.INVALID_TIMESTAMP,
+            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+            Errors.INVALID_PRODUCER_EPOCH);
 
     final PartitionRef partition;
     final boolean wantsAnswer;
@@ -97,6 +107,14 @@ final class PartitionWrite implements Consumer<AppendResult> {
         } catch (ApiException e) {
             refuse(e);
         }
+        return inflation.inflatedBytes();
+    }
+
+    /** Names up to that many of the messages that are to blame. Returns how many bytes of records it read for that. */
+    long refuseMessages(byte[] sent, ApiException reason, BatchRules rules, long nowMillis, int most) {
+        var inflation = new Inflation(Inflation.MAX_BYTES);
+        answer.setRecordErrors(rules.offenders(sent, nowMillis, most, inflation));
+        refuse(reason);
         return inflation.inflatedBytes();
     }
 
@@ -248,6 +266,10 @@ final class PartitionWrite implements Consumer<AppendResult> {
             error = Errors.TRANSACTION_ABORTABLE;
         }
         answer.setErrorCode(error.code());
+        if (ERRORS_WITH_START.contains(error)
+                && locator.locate(partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here) {
+            answer.setLogStartOffset(here.startOffset());
+        }
         PartitionLocator.LeaderHint hint = locator.hint(partition, error);
         if (hint == null || version < FIRST_VERSION_WITH_HINTS) {
             return;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -37,6 +38,9 @@ import quire.model.metadata.Versions;
  */
 final class ProduceCall {
     private static final int FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
+
+    /** Bounds a reply, since a small compressed batch can hold millions. It is more than librdkafka puts in a batch. */
+    private static final int MOST_MESSAGES_BLAMED = 16_384;
 
     private final InFlightRequest inFlight;
     private final PartitionLocator locator;
@@ -223,26 +227,36 @@ final class ProduceCall {
 
     private boolean tryAppend(PartitionWrite write, BatchBytes batch, Topic topic, @Nullable Boolean synced) {
         BatchRules rules = BatchRules.of(topic);
+        long nowMillis = System.currentTimeMillis();
         ApiException objection = batch.isTransactional() && !mayUseTransactionalId()
                 ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception()
-                : rules.objectionTo(batch.length(), write.contents, System.currentTimeMillis());
+                : rules.objectionTo(batch.length(), write.contents, nowMillis);
         if (objection != null && synced == null) {
             // No client retries this refusal, and the topic's settings or the login's rights may just have changed.
             awaitSync();
             return false;
+        } else if (objection != null && wantsReply && BatchRules.concernsMessages(objection)) {
+            int most = Math.max(1, MOST_MESSAGES_BLAMED / writes.size());
+            readAgain(batch, () -> write.refuseMessages(batch.array(), objection, rules, nowMillis, most), synced);
+            return false;
         } else if (objection != null) {
             write.refuse(objection);
         } else if (rules.codec() instanceof CompressionType codec && !BatchRewriter.hasCodec(batch.array(), codec)) {
-            holdOthersBack();
-            inFlight.inspect(() -> {
-                inFlight.allowance().chargeInflation(write.recompress(batch.array(), codec, rules), batch.length());
-                inFlight.loop().execute(inFlight.guarded(() -> appendAll(synced)));
-            });
+            readAgain(batch, () -> write.recompress(batch.array(), codec, rules), synced);
             return false;
         } else {
             append(write, batch, topic, rules);
         }
         return true;
+    }
+
+    /** @param reading runs beside the loop, and returns how many bytes it inflated, for which the tenant pays */
+    private void readAgain(BatchBytes batch, LongSupplier reading, @Nullable Boolean synced) {
+        holdOthersBack();
+        inFlight.inspect(() -> {
+            inFlight.allowance().chargeInflation(reading.getAsLong(), batch.length());
+            inFlight.loop().execute(inFlight.guarded(() -> appendAll(synced)));
+        });
     }
 
     private boolean mayUseTransactionalId() {

@@ -66,8 +66,12 @@ public record ActiveProducersApi(PartitionLocator locator) {
                         .map(index -> new Question(PartitionRef.named(topic.name(), index), PartitionLocator.NO_EPOCH)))
                 .toList();
         var confirming = locator.seenBy(context.caller(), AclOperation.READ).confirming();
-        return confirming.acrossMoves(questions, () -> confirming.locateReplicasForCertain(questions, context.executor())
-                .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor()), context.executor());
+        return confirming.acrossMoves(
+                questions,
+                () -> confirming
+                        .locateReplicasForCertain(questions, context.executor())
+                        .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor()),
+                context.executor());
     }
 
     private CompletableFuture<DescribeProducersResponseData> answer(

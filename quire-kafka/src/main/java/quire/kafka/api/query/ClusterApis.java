@@ -86,9 +86,7 @@ public record ClusterApis(PartitionLocator locator, Supplier<QuorumView> quorum)
 
     private DescribeClusterResponseData describeCluster(DescribeClusterRequestData request, Caller caller) {
         Topology topology = locator.topology();
-        var response = new DescribeClusterResponseData()
-                .setClusterId(locator.clusterId())
-                .setControllerId(adminNode(locator, advertised(topology)));
+        var response = new DescribeClusterResponseData();
         if (request.endpointType() != EndpointType.BROKER.id()) {
             Errors error = request.endpointType() == EndpointType.CONTROLLER.id()
                     ? Errors.MISMATCHED_ENDPOINT_TYPE
@@ -96,6 +94,7 @@ public record ClusterApis(PartitionLocator locator, Supplier<QuorumView> quorum)
             return response.setErrorCode(error.code())
                     .setErrorMessage("Quire's controllers are reached through its brokers.");
         }
+        response.setClusterId(locator.clusterId()).setControllerId(adminNode(locator, advertised(topology)));
         if (request.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(AuthorizedOperations.onCluster(caller));
         }

@@ -54,8 +54,12 @@ public record EpochEndApi(PartitionLocator locator) {
             }
         }
         var confirming = locator.seenBy(context.caller()).confirming();
-        return confirming.acrossMoves(questions, () -> confirming.locateForCertain(questions, context.executor())
-                .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor()), context.executor());
+        return confirming.acrossMoves(
+                questions,
+                () -> confirming
+                        .locateForCertain(questions, context.executor())
+                        .thenComposeAsync(found -> answer(context, request, found.iterator()), context.executor()),
+                context.executor());
     }
 
     private CompletableFuture<OffsetForLeaderEpochResponseData> answer(

@@ -81,8 +81,13 @@ public record ListOffsetsApi(PartitionLocator locator) {
             }
         }
         var confirming = locator.seenBy(context.caller()).confirming();
-        return confirming.acrossMoves(questions, () -> confirming.locateForCertain(questions, context.executor())
-                .thenComposeAsync(found -> answer(context, request, found.iterator(), repeated), context.executor()), context.executor());
+        return confirming.acrossMoves(
+                questions,
+                () -> confirming
+                        .locateForCertain(questions, context.executor())
+                        .thenComposeAsync(
+                                found -> answer(context, request, found.iterator(), repeated), context.executor()),
+                context.executor());
     }
 
     private CompletableFuture<ListOffsetsResponseData> answer(

@@ -55,7 +55,9 @@ final class ClientMemory {
             for (JsonNode sent : Fields.partitions(topic)) {
                 int index = Fields.partition(sent).asInt();
                 String path = "responses[%s].partitionResponses[%d].".formatted(key, index);
-                String offset = facts.get(path + "baseOffset");
+                String offset = Errors.NONE.name().equals(facts.get(path + "errorCode"))
+                        ? facts.get(path + "baseOffset")
+                        : null;
                 var view = topics.partition(name, index);
                 SentBatches history =
                         view.producers.get(sent.at("/records/producer").asText());

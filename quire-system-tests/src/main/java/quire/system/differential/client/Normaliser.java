@@ -30,6 +30,7 @@ final class Normaliser {
     /** Words for people, and facts about the installation rather than about what it was asked to do. */
     private static final Set<String> IGNORED = Set.of(
             "errorMessage",
+            "batchIndexErrorMessage",
             "documentation",
             "throttleTimeMs",
             "host",
@@ -77,10 +78,27 @@ final class Normaliser {
         partition = Fields.partition(structure).asInt(partition);
         int error = structure.path("errorCode").asInt();
         if (error != 0) {
-            // Clients read nothing else beside an error.
             facts.put(path + "errorCode", Errors.forCode((short) error).name());
-            return;
+        } else {
+            remember(path, structure);
         }
+        for (var field : structure.properties()) {
+            String name = field.getKey();
+            boolean ignored = IGNORED.contains(name)
+                    || (name.equals("topicId") && isOnlyValidated())
+                    || (FETCHED_TOPIC.contains(name) && request.api() == ApiKeys.FETCH);
+            if (!ignored) {
+                field(path + name, name, field.getValue(), structure);
+            }
+        }
+    }
+
+    /** Kafka makes up an id even for a topic that it only validates. */
+    private boolean isOnlyValidated() {
+        return request.body().path("validateOnly").asBoolean();
+    }
+
+    private void remember(String path, JsonNode structure) {
         if (request.api() == ApiKeys.LIST_OFFSETS && structure.has("offset")) {
             long offset = structure.path("offset").asLong();
             boolean isDeleted = offset >= 0 && offset < memory.topics.partition(topic, partition).start;
@@ -93,19 +111,8 @@ final class Normaliser {
             memory.topics.partition(topic, partition).start =
                     structure.path("lowWatermark").asLong();
         }
-        // Kafka makes up an id even for a topic that it only validates.
-        boolean hasRealId = !request.body().path("validateOnly").asBoolean();
-        if (hasRealId && structure.hasNonNull("name") && structure.has("topicId")) {
+        if (!isOnlyValidated() && structure.hasNonNull("name") && structure.has("topicId")) {
             memory.topics.noteId(topic, structure.path("topicId").asText());
-        }
-        for (var field : structure.properties()) {
-            String name = field.getKey();
-            boolean ignored = IGNORED.contains(name)
-                    || (name.equals("topicId") && !hasRealId)
-                    || (FETCHED_TOPIC.contains(name) && request.api() == ApiKeys.FETCH);
-            if (!ignored) {
-                field(path + name, name, field.getValue(), structure);
-            }
         }
     }
 
@@ -157,7 +164,8 @@ final class Normaliser {
                     "partition",
                     "partitionIndex",
                     "partitionId",
-                    "index");
+                    "index",
+                    "batchIndex");
             if (isAnothers(item, name.asText())) {
                 continue;
             }
