@@ -30,12 +30,16 @@ public final class GroupHoldings {
         CompletableFuture<Held> count(String tenant);
     }
 
-    final Map<String, Held> announced = new ConcurrentHashMap<>();
+    /** What this node held when it last announced the tenant. */
+    final Map<String, HeldByJournal> announced = new ConcurrentHashMap<>();
     final NavigableSet<String> due = new ConcurrentSkipListSet<>();
     private final Tenants tenants;
-    private final Map<String, Held> here = new ConcurrentHashMap<>();
+    private final Map<String, HeldByJournal> here = new ConcurrentHashMap<>();
     private final Map<String, Held> elsewhere = new ConcurrentHashMap<>();
     private volatile @Nullable Peers peers;
+
+    /** How many nodes have given up a journal that no other has loaded yet. */
+    volatile int silentLeaders;
 
     public GroupHoldings(Tenants tenants) {
         this.tenants = tenants;
@@ -46,12 +50,28 @@ public final class GroupHoldings {
     }
 
     public Held here(String tenant) {
-        return here.getOrDefault(tenant, Held.NOTHING);
+        return hereByJournal(tenant).total();
+    }
+
+    HeldByJournal hereByJournal(String tenant) {
+        return here.getOrDefault(tenant, HeldByJournal.NOTHING);
+    }
+
+    HeldByJournal announced(String tenant) {
+        return announced.getOrDefault(tenant, HeldByJournal.NOTHING);
     }
 
     /** It may be out of date, so a refusal that rests on it is final only after {@link #countElsewhere}. */
     public Held elsewhere(String tenant) {
         return elsewhere.getOrDefault(tenant, Held.NOTHING);
+    }
+
+    /**
+     * The part of a limit that must stay free, since journals that nobody has loaded may hold so much unannounced. A refusal that
+     * rests on it is never final.
+     */
+    public long reservedOf(long limit) {
+        return peers instanceof Peers others ? limit / (2L * others.nodes()) * Math.min(silentLeaders, others.nodes()) : 0;
     }
 
     /** See {@link Peers#count}. */
@@ -60,8 +80,8 @@ public final class GroupHoldings {
     }
 
     /** Negative for what goes. */
-    public void add(String tenant, Held more) {
-        put(here, tenant, here(tenant).plus(more));
+    public void add(String tenant, int journal, Held more) {
+        put(here, tenant, hereByJournal(tenant).plus(journal, more));
         review(tenant);
     }
 
@@ -82,18 +102,22 @@ public final class GroupHoldings {
     }
 
     private boolean hasDrifted(String tenant, int nodes) {
-        Held now = here(tenant);
-        Held told = announced.getOrDefault(tenant, Held.NOTHING);
+        HeldByJournal now = hereByJournal(tenant);
+        HeldByJournal told = announced(tenant);
         Held others = elsewhere(tenant);
         for (Quota quota : Held.QUOTAS) {
             long limit = tenants.limit(tenant, quota);
-            long room = Math.max(limit - told.of(quota) - others.of(quota), limit / LEAST_ROOM_DIVISOR);
-            if (Math.abs(now.of(quota) - told.of(quota)) > room / (2L * nodes)) {
+            long room = Math.max(limit - told.total().of(quota) - others.of(quota), limit / LEAST_ROOM_DIVISOR);
+            if (now.distanceFrom(told, quota) > room / (2L * nodes)) {
                 return true;
             }
         }
-        // So that the others can forget the tenant.
-        return now.equals(Held.NOTHING) && !told.equals(now);
+        // So that the others can forget the tenant there.
+        return !now.journals().keySet().containsAll(told.journals().keySet());
+    }
+
+    static void put(Map<String, HeldByJournal> table, String tenant, HeldByJournal held) {
+        table.compute(tenant, (_, _) -> held.journals().isEmpty() ? null : held);
     }
 
     static <K> void put(Map<K, Held> table, K key, Held held) {

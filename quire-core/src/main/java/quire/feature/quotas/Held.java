@@ -24,6 +24,11 @@ public record Held(long groups, long members, long bytes) {
         return new Held(groups + more.groups, members + more.members, bytes + more.bytes);
     }
 
+    /** The larger in each respect. */
+    Held max(Held other) {
+        return plus(other.beyond(this));
+    }
+
     /** By how much it exceeds another in each respect, if at all. */
     Held beyond(Held other) {
         return new Held(

@@ -1,5 +1,11 @@
 package quire.feature.quotas;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import quire.feature.quotas.QuotaMessage.JournalFigure;
+import quire.feature.quotas.QuotaMessage.JournalEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,8 +40,10 @@ import quire.spi.NodeService;
 import quire.spi.PeerCalls.Patience;
 
 /**
- * Keeps every other node told of what this one's {@link GroupHoldings} have announced, and adds up what they tell. A node that
- * is down counts only while others load its groups: see {@link GroupsInTransit}.
+ * Keeps every other node told of what this one's {@link GroupHoldings} have announced, and adds up what they tell. Holdings are
+ * told by journal, so they count for as long as a journal has no leader: see {@link JournalFigures}.
+ *
+ * <p>Before cluster version 3 they are told by node. All that a node held then counts until the journals that it gave up are loaded.
  */
 public final class HoldingsExchange implements NodeService, GroupHoldings.Peers {
     private static final Patience PATIENCE = Patience.once(1000);
@@ -46,6 +54,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     private static final class Peer {
         final Set<String> untold = new LinkedHashSet<>();
+        /** As told by node. */
         final Map<String, Held> holdings = new HashMap<>();
         long incarnation;
         long incarnationHeard;
@@ -66,13 +75,17 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
     private final ConcurrentNavigableMap<String, CompletableFuture<Held>> toCount = new ConcurrentSkipListMap<>();
     private final AtomicBoolean isRoundDue = new AtomicBoolean();
-    private final GroupsInTransit inTransit = new GroupsInTransit();
+    private final JournalFigures figures = new JournalFigures();
+    private final GroupLeaders leaders = new GroupLeaders();
 
-    /** By journal of groups, its leader. */
-    private final Map<Integer, Integer> coordinators = new HashMap<>();
+    /** By node that has given up a journal which isn't loaded yet, what it had told by node. */
+    private final Map<Integer, Map<String, Held>> formerHoldings = new HashMap<>();
 
-    /** The journals whose leaders are being asked whether they have loaded them. */
-    private final Set<Integer> askedAbout = new HashSet<>();
+    /** By journal, the tenants that were announced while this node was loading it. */
+    private final Map<Integer, Set<String>> provisional = new HashMap<>();
+
+    /** The nodes that are being asked whether they have loaded their journals. */
+    private final Set<Integer> asked = new HashSet<>();
 
     private IntPredicate isLoaded = _ -> true;
     private GroupHoldings holdings;
@@ -80,6 +93,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     private Topology topology = Topology.EMPTY;
     private Iterator<String> unreviewed = Collections.emptyIterator();
     private long limitsReviewed = -1;
+    private boolean tellsByJournal;
     private long announcements;
     private int rounds;
 
@@ -94,6 +108,8 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         isSettled = settled;
         limitsReviewed = -1;
         frontEnds.connect(this);
+        frontEnds.silentLeaders = leaders.formerLeaders().size();
+        figures.tenants().forEach(this::addUp);
         peers.values().forEach(peer -> peer.holdings.keySet().forEach(this::addUp));
     }
 
@@ -131,41 +147,62 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     @Override
     public void onMetadata() {
-        followCoordinators();
+        followLeaders();
         if (topology.nodes().equals(node.cluster().topology().nodes())) {
             return;
         }
         topology = node.cluster().topology();
         limitsReviewed = -1;
         topology.nodes().keySet().forEach(id -> peers.computeIfAbsent(id, _ -> new Peer()));
-        peers.remove(node.config().self().node());
-        peers.forEach((id, peer) -> follow(id, topology.node(id), peer));
+        peers.remove(self());
+        peers.forEach((id, peer) -> follow(topology.node(id), peer));
     }
 
-    private void followCoordinators() {
-        for (JournalRow row : node.cluster().topology().journals()) {
-            if (row.kind() == JournalKind.GROUPS
-                    && coordinators.put(row.id(), row.leader()) instanceof Integer former
-                    && former != row.leader()) {
-                if (former == node.config().self().node()) {
-                    inTransit.noteDeparture(former, holdings.announced);
-                } else if (peers.get(former) instanceof Peer peer && peer.counts()) {
-                    inTransit.noteDeparture(former, peer.holdings);
-                }
-                inTransit.noteUnloaded(row.id(), former);
+    private int self() {
+        return node.config().self().node();
+    }
+
+    private void followLeaders() {
+        List<JournalEpoch> led = leaders.ledBy(self());
+        if (leaders.follow(node.cluster())) {
+            Set<Integer> formerLeaders = leaders.formerLeaders();
+            holdings.silentLeaders = formerLeaders.size();
+            formerLeaders.forEach(this::keepHoldingsOf);
+            if (!leaders.ledBy(JournalRow.NOBODY).isEmpty()) {
+                List<String> tenants = tenantsOfEndedEpochs();
+                peers.values().forEach(peer -> peer.untold.addAll(tenants));
             }
+        }
+        boolean toldByJournal = tellsByJournal;
+        tellsByJournal = node.cluster().versions().allows(3);
+        if (tellsByJournal != toldByJournal || !led.equals(leaders.ledBy(self()))) {
+            holdings.due.addAll(holdings.announced.keySet());
         }
     }
 
-    private void follow(int id, @Nullable NodeInfo row, Peer peer) {
+    /** Every node passes these on, since their leaders may have died before they told a node that has just started. */
+    private List<String> tenantsOfEndedEpochs() {
+        return figures.tenants().stream()
+                .filter(tenant -> figures.of(tenant).keySet().stream().anyMatch(leaders::hasEnded))
+                .toList();
+    }
+
+    private void keepHoldingsOf(int former) {
+        Map<String, Held> kept = formerHoldings.computeIfAbsent(former, _ -> new HashMap<>());
+        if (peers.get(former) instanceof Peer peer) {
+            peer.holdings.forEach((tenant, held) -> kept.merge(tenant, held, Held::max));
+        } else if (former == self() && !tellsByJournal) {
+            holdings.announced.forEach((tenant, held) -> kept.merge(tenant, held.total(), Held::max));
+        }
+    }
+
+    private void follow(@Nullable NodeInfo row, Peer peer) {
         boolean counted = peer.counts();
         peer.isRunning = row != null && row.isRunning();
         if (row != null && row.member().incarnation() != peer.incarnation) {
             peer.incarnation = row.member().incarnation();
             peer.untold.addAll(holdings.announced.keySet());
-        }
-        if (counted && !peer.counts()) {
-            inTransit.noteDeparture(id, peer.holdings);
+            peer.untold.addAll(tenantsOfEndedEpochs());
         }
         if (counted != peer.counts()) {
             peer.holdings.keySet().forEach(this::addUp);
@@ -175,43 +212,62 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     @Override
     public void tick() {
         rounds = 0;
-        inTransit.tick().forEach(this::addUp);
-        inTransit.awaitedJournals().forEach(this::askWhetherLoaded);
+        for (int journal : List.copyOf(provisional.keySet())) {
+            if (isLoaded.test(journal) || leaders.ledBy(self()).stream().noneMatch(led -> led.journal() == journal)) {
+                holdings.due.addAll(provisional.remove(journal));
+            }
+        }
         reviewLimits();
         announce();
+        leaders.awaited().stream()
+                .collect(Collectors.groupingBy(leaders::leaderOf, TreeMap::new, Collectors.toList()))
+                .forEach(this::askWhetherLoaded);
         if (!toCount.isEmpty()) {
             countWaiting();
         }
     }
 
-    private void askWhetherLoaded(int journal) {
-        int leader = node.cluster().topology().leaderOf(journal);
-        if (leader == node.config().self().node()) {
-            if (isLoaded.test(journal)) {
-                inTransit.noteLoaded(journal);
-            }
-        } else if (leader != JournalRow.NOBODY && askedAbout.add(journal)) {
+    private void askWhetherLoaded(int leader, List<JournalEpoch> journals) {
+        if (leader == self()) {
+            journals.stream().filter(this::hasAnnouncedAllOf).forEach(this::noteLoaded);
+        } else if (leader != JournalRow.NOBODY && asked.add(leader)) {
             long version = node.cluster().version();
+            List<JournalEpoch> named = tellsByJournal ? journals : List.of();
             node.calls()
-                    .ask(() -> leader, id -> new CountHoldings(id, version, List.of()), HoldingsCounted.class, PATIENCE)
+                    .ask(() -> leader, id -> new CountHoldings(id, version, List.of(), named), HoldingsCounted.class, PATIENCE)
                     .thenAccept(reply -> {
-                        askedAbout.remove(journal);
-                        if (reply.isPresent() && node.cluster().topology().leaderOf(journal) == leader) {
-                            inTransit.noteLoaded(journal);
+                        asked.remove(leader);
+                        if (reply.isPresent()) {
+                            journals.stream()
+                                    .filter(journal -> leaders.leaderOf(journal) == leader)
+                                    .forEach(this::noteLoaded);
                         }
                     });
         }
     }
 
-    private boolean isLoading() {
-        return node.cluster().topology().journals().stream()
-                .anyMatch(row -> row.kind() == JournalKind.GROUPS
-                        && row.leader() == node.config().self().node()
-                        && !isLoaded.test(row.id()));
+    private boolean hasAnnouncedAllOf(JournalEpoch epoch) {
+        return leaders.leaderOf(epoch) == self()
+                && isLoaded.test(epoch.journal())
+                && !provisional.containsKey(epoch.journal())
+                && holdings.due.isEmpty();
+    }
+
+    private void noteLoaded(JournalEpoch epoch) {
+        Set<String> changed = new TreeSet<>(figures.noteLoaded(epoch));
+        leaders.noteLoaded(epoch.journal());
+        Set<Integer> formerLeaders = leaders.formerLeaders();
+        for (int former : List.copyOf(formerHoldings.keySet())) {
+            if (!formerLeaders.contains(former)) {
+                changed.addAll(formerHoldings.remove(former).keySet());
+            }
+        }
+        changed.forEach(this::addUp);
+        holdings.silentLeaders = formerLeaders.size();
     }
 
     private boolean hasNewsFor(int other) {
-        return !holdings.due.isEmpty() || (peers.get(other) instanceof Peer peer && !peer.untold.isEmpty());
+        return peers.get(other) instanceof Peer peer && (peer.isBeingTold || !peer.untold.isEmpty());
     }
 
     /** A lower quota can make a holding worth announcing. */
@@ -230,7 +286,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         isRoundDue.set(false);
         List<String> changed = new ArrayList<>();
         while (changed.size() < TENANTS_PER_STEP && holdings.due.pollFirst() instanceof String tenant) {
-            GroupHoldings.put(holdings.announced, tenant, holdings.here(tenant));
+            takeFiguresOf(tenant);
             changed.add(tenant);
         }
         // One that changed again meanwhile may have been compared with its last announcement.
@@ -243,10 +299,42 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         });
     }
 
+    /** A figure falls only while its journal is loaded, since groups that this node has let go of still exist. */
+    private void takeFiguresOf(String tenant) {
+        List<JournalEpoch> led = tellsByJournal ? leaders.ledBy(self()) : List.of();
+        // Another thread loads them, so a journal must be loaded both before and after they are read.
+        List<JournalEpoch> loaded = led.stream().filter(epoch -> isLoaded.test(epoch.journal())).toList();
+        HeldByJournal here = holdings.hereByJournal(tenant);
+        GroupHoldings.put(holdings.announced, tenant, here);
+        for (JournalEpoch epoch : led) {
+            var figure = new JournalFigure(epoch, here.in(epoch.journal()));
+            if (loaded.contains(epoch) && isLoaded.test(epoch.journal())) {
+                figures.put(tenant, figure);
+            } else {
+                figures.raise(tenant, figure);
+                provisional.computeIfAbsent(epoch.journal(), _ -> new HashSet<>()).add(tenant);
+            }
+        }
+    }
+
+    private TenantHolding rowOf(String tenant, List<JournalEpoch> led) {
+        if (!tellsByJournal) {
+            return new TenantHolding(tenant, holdings.announced(tenant).total(), List.of());
+        }
+        Map<JournalEpoch, Held> known = figures.of(tenant);
+        return new TenantHolding(
+                tenant,
+                Held.NOTHING,
+                Stream.concat(led.stream(), known.keySet().stream().filter(leaders::hasEnded))
+                        .map(source -> new JournalFigure(source, known.getOrDefault(source, Held.NOTHING)))
+                        .toList());
+    }
+
     private void tell(int other, Peer peer) {
+        List<JournalEpoch> led = leaders.ledBy(self());
         List<TenantHolding> rows = peer.untold.stream()
                 .limit(TENANTS_PER_STEP)
-                .map(tenant -> new TenantHolding(tenant, holdings.announced.getOrDefault(tenant, Held.NOTHING)))
+                .map(tenant -> rowOf(tenant, led))
                 .toList();
         rows.forEach(row -> peer.untold.remove(row.tenant()));
         peer.isBeingTold = true;
@@ -278,6 +366,13 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
             peer.lastHeard = message.sequence();
             for (TenantHolding row : message.rows()) {
                 GroupHoldings.put(peer.holdings, row.tenant(), row.held());
+                for (JournalFigure figure : row.figures()) {
+                    if (leaders.hasEnded(figure.source())) {
+                        figures.raise(row.tenant(), figure);
+                    } else {
+                        figures.put(row.tenant(), figure);
+                    }
+                }
                 addUp(row.tenant());
             }
             node.network().send(from.node(), new HoldingsHeard(message.id()));
@@ -285,14 +380,21 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     }
 
     private void addUp(String tenant) {
-        Held moving = inTransit.of(
-                tenant,
-                id -> peers.get(id) instanceof Peer peer
-                        ? peer.countedOf(tenant)
-                        : holdings.announced.getOrDefault(tenant, Held.NOTHING));
-        holdings.setElsewhere(
-                tenant,
-                peers.values().stream().map(peer -> peer.countedOf(tenant)).reduce(moving, Held::plus));
+        HeldByJournal own = holdings.announced(tenant);
+        Held sum = figures.beyond(tenant, own).plus(formerOf(self(), tenant).beyond(own.total()));
+        for (var peer : peers.entrySet()) {
+            sum = sum.plus(peer.getValue().countedOf(tenant).max(formerOf(peer.getKey(), tenant)));
+        }
+        holdings.setElsewhere(tenant, sum);
+    }
+
+    private Held formerOf(int former, String tenant) {
+        return formerHoldings.getOrDefault(former, Map.of()).getOrDefault(tenant, Held.NOTHING);
+    }
+
+    private boolean hasAnnounced(int other, Peer peer, String tenant) {
+        return peer.holdings.containsKey(tenant)
+                || figures.of(tenant).keySet().stream().anyMatch(source -> leaders.leaderOf(source) == other);
     }
 
     /** All the refusals of one tick share a question to each node that has announced something of their tenants. */
@@ -306,12 +408,12 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         long version = node.cluster().version();
         peers.forEach((other, peer) -> {
             List<String> tenants =
-                    waiting.keySet().stream().filter(peer.holdings::containsKey).toList();
+                    waiting.keySet().stream().filter(tenant -> hasAnnounced(other, peer, tenant)).toList();
             if (peer.counts() && !tenants.isEmpty()) {
                 answers.add(node.calls()
                         .ask(
                                 () -> other,
-                                id -> new CountHoldings(id, version, tenants),
+                                id -> new CountHoldings(id, version, tenants, List.of()),
                                 HoldingsCounted.class,
                                 PATIENCE)
                         .thenAccept(reply -> reply.map(HoldingsCounted::rows)
@@ -325,17 +427,20 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     /** With older metadata than the asker's, this node may still hold groups that have moved or been deleted. */
     private void answer(Member from, CountHoldings question) {
+        List<JournalEpoch> journals = question.journals().isEmpty() ? leaders.ledBy(self()) : question.journals();
         if (question.tenants().isEmpty()
-                && (node.cluster().version() < question.version() || isLoading() || hasNewsFor(from.node()))) {
+                && (node.cluster().version() < question.version()
+                        || !journals.stream().allMatch(this::hasAnnouncedAllOf)
+                        || hasNewsFor(from.node()))) {
             return;
         }
         List<TenantHolding> rows = new ArrayList<>();
         for (String tenant : question.tenants()) {
             if (node.cluster().version() >= question.version() && isSettled.test(tenant)) {
-                rows.add(new TenantHolding(tenant, holdings.here(tenant)));
+                rows.add(new TenantHolding(tenant, holdings.here(tenant), List.of()));
             }
             // The asker may be refusing for a difference that was too small to announce.
-            if (!holdings.here(tenant).equals(holdings.announced.getOrDefault(tenant, Held.NOTHING))) {
+            if (!holdings.hereByJournal(tenant).equals(holdings.announced(tenant))) {
                 holdings.due.add(tenant);
                 announceSoon();
             }

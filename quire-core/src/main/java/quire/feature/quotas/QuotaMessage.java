@@ -1,5 +1,6 @@
 package quire.feature.quotas;
 
+import quire.model.codec.Since;
 import java.util.List;
 import quire.model.Message;
 import quire.model.PeerReply;
@@ -48,13 +49,38 @@ public sealed interface QuotaMessage extends Message {
         }
     }
 
-    record TenantHolding(String tenant, Held held) {
+    record JournalEpoch(int journal, int epoch) {
         void write(ByteWriter out) {
-            out.string(tenant).struct(held, Held::write);
+            out.int32(journal).int32(epoch);
+        }
+
+        static JournalEpoch read(ByteReader in) {
+            return new JournalEpoch(in.int32(), in.int32());
+        }
+    }
+
+    /** What a tenant holds in one journal, as the leader of one epoch has it. */
+    record JournalFigure(JournalEpoch source, Held held) {
+        void write(ByteWriter out) {
+            out.struct(source, JournalEpoch::write).struct(held, Held::write);
+        }
+
+        static JournalFigure read(ByteReader in) {
+            return new JournalFigure(in.struct(JournalEpoch::read), in.struct(Held::read));
+        }
+    }
+
+    /**
+     * @param held all that the tenant holds on the sender. An announcement has nothing here once it has figures.
+     * @param figures of each journal that the sender leads, and the last ones of those that no leader has loaded
+     */
+    record TenantHolding(String tenant, Held held, @Since(3) List<JournalFigure> figures) {
+        void write(ByteWriter out) {
+            out.string(tenant).struct(held, Held::write).structs(figures, JournalFigure::write);
         }
 
         static TenantHolding read(ByteReader in) {
-            return new TenantHolding(in.string(), in.struct(Held::read));
+            return new TenantHolding(in.string(), in.struct(Held::read), in.structs(JournalFigure::read));
         }
     }
 
@@ -70,9 +96,10 @@ public sealed interface QuotaMessage extends Message {
 
     /**
      * @param version of the sender's metadata
-     * @param tenants if there are none, the answer comes only if the node has loaded and announced all its groups. Release 0.2.0 always answers.
+     * @param tenants if there are none, the answer comes only if the node has loaded and announced its groups
+     * @param journals those that it must lead and have loaded for that. If there are none, it is all that it leads.
      */
-    record CountHoldings(long id, long version, List<String> tenants) implements QuotaMessage {}
+    record CountHoldings(long id, long version, List<String> tenants, @Since(3) List<JournalEpoch> journals) implements QuotaMessage {}
 
     record HoldingsCounted(long id, List<TenantHolding> rows) implements QuotaMessage, PeerReply {}
 
@@ -96,8 +123,8 @@ public sealed interface QuotaMessage extends Message {
             .add(
                     148,
                     CountHoldings.class,
-                    (m, out) -> out.int64(m.id()).int64(m.version()).list(m.tenants(), (name, o) -> o.string(name)),
-                    in -> new CountHoldings(in.int64(), in.int64(), in.list(ByteReader::string)))
+                    (m, out) -> out.int64(m.id()).int64(m.version()).list(m.tenants(), (name, o) -> o.string(name)).structs(m.journals(), JournalEpoch::write),
+                    in -> new CountHoldings(in.int64(), in.int64(), in.list(ByteReader::string), in.structs(JournalEpoch::read)))
             .add(
                     149,
                     HoldingsCounted.class,

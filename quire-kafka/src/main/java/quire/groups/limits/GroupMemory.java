@@ -60,8 +60,8 @@ public final class GroupMemory {
     }
 
     /** For memory that can outlive the group. Negative to give it back. */
-    public void charge(String groupId, long bytes) {
-        add(Topic.tenantOf(groupId), 0, 0, bytes);
+    public void charge(String groupId, int journal, long bytes) {
+        add(Topic.tenantOf(groupId), journal, 0, 0, bytes);
     }
 
     /** What more the index of a shard that is loading may take. A large tenant's must leave a reserve. */
@@ -117,7 +117,7 @@ public final class GroupMemory {
 
     private void require(String tenant, Quota quota, long more, Errors error) {
         long limit = limit(tenant, quota);
-        if (more > 0 && heldInCluster(tenant, quota) + more > limit) {
+        if (more > 0 && heldInCluster(tenant, quota) + more > limit - holdings.reservedOf(limit)) {
             var refusal =
                     error.exception("Tenant %s has reached its quota: %s=%d.".formatted(tenant, quota.key(), limit));
             long left = limit - holdings.here(tenant).of(quota) - more;
@@ -139,8 +139,8 @@ public final class GroupMemory {
         return isSmall(held) ? free >= 0 : free >= budgetBytes / purpose.reserveDivisor + held / purpose.shareDivisor;
     }
 
-    void add(String tenant, int groups, int members, long bytes) {
-        holdings.add(tenant, new Held(groups, members, bytes));
+    void add(String tenant, int journal, int groups, int members, long bytes) {
+        holdings.add(tenant, journal, new Held(groups, members, bytes));
         usedBytes = usedBytes + bytes;
     }
 

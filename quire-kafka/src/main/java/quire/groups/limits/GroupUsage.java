@@ -11,6 +11,7 @@ import quire.model.metadata.Topic;
 public final class GroupUsage {
     private final GroupMemory memory;
     private final String tenant;
+    private final int journal;
     private boolean loaded;
     private long indexBytes;
     private long stateBytes;
@@ -18,12 +19,13 @@ public final class GroupUsage {
     private long memberBytes;
 
     /** It begins unloaded. */
-    public GroupUsage(GroupMemory memory, String groupId) {
+    public GroupUsage(GroupMemory memory, int journal, String groupId) {
+        this.journal = journal;
         this.memory = memory;
         this.tenant = Topic.tenantOf(groupId);
         this.indexBytes = Footprint.ofIndexedGroup(groupId);
         this.stateBytes = Footprint.ofGroup(groupId);
-        memory.add(tenant, 1, 0, 0);
+        memory.add(tenant, journal, 1, 0, 0);
         memory.addUnloaded(1, indexBytes);
     }
 
@@ -47,7 +49,7 @@ public final class GroupUsage {
     public void markLoaded() {
         loaded = true;
         memory.addUnloaded(-1, -indexBytes);
-        memory.add(tenant, 0, 0, bytes());
+        memory.add(tenant, journal, 0, 0, bytes());
     }
 
     /** Negative for records that go. */
@@ -57,7 +59,7 @@ public final class GroupUsage {
         if (!loaded) {
             memory.addUnloaded(0, moreIndexBytes);
         } else if (moreIndexBytes + moreStateBytes != 0) {
-            memory.add(tenant, 0, 0, moreIndexBytes + moreStateBytes);
+            memory.add(tenant, journal, 0, 0, moreIndexBytes + moreStateBytes);
         }
     }
 
@@ -76,7 +78,7 @@ public final class GroupUsage {
             case null, default -> 0;
         };
         if (count != members || bytes != memberBytes) {
-            memory.add(tenant, 0, count - members, bytes - memberBytes);
+            memory.add(tenant, journal, 0, count - members, bytes - memberBytes);
             members = count;
             memberBytes = bytes;
         }
@@ -101,9 +103,9 @@ public final class GroupUsage {
 
     public void release() {
         if (loaded) {
-            memory.add(tenant, -1, -members, -bytes());
+            memory.add(tenant, journal, -1, -members, -bytes());
         } else {
-            memory.add(tenant, -1, 0, 0);
+            memory.add(tenant, journal, -1, 0, 0);
             memory.addUnloaded(-1, -indexBytes);
         }
     }

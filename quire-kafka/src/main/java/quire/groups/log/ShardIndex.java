@@ -35,7 +35,7 @@ public final class ShardIndex {
         final Object2LongMap<byte[]> places = new Object2LongOpenCustomHashMap<>(2, ByteArrays.HASH_STRATEGY);
 
         Entry(String groupId) {
-            usage = new GroupUsage(memory, groupId);
+            usage = new GroupUsage(memory, journal, groupId);
             idLength = groupId.length();
             places.defaultReturnValue(ABSENT);
             if (serving) {
@@ -55,6 +55,7 @@ public final class ShardIndex {
     }
 
     private final GroupMemory memory;
+    private final int journal;
     private final long baseOffset;
     private final Map<String, Entry> groups = new HashMap<>();
     private final Set<String> emptied = new HashSet<>();
@@ -65,9 +66,15 @@ public final class ShardIndex {
     private long liveBytes;
     private boolean serving;
 
-    public ShardIndex(GroupMemory memory, long baseOffset) {
+    public ShardIndex(GroupMemory memory, int journal, long baseOffset) {
         this.memory = memory;
+        this.journal = journal;
         this.baseOffset = baseOffset;
+    }
+
+    /** For memory that can outlive the group. Negative to give it back. */
+    public void charge(String groupId, long bytes) {
+        memory.charge(groupId, journal, bytes);
     }
 
     /** While the log is read. It gives up on the largest tenants, and on the shard only if small ones don't fit. */
@@ -93,7 +100,7 @@ public final class ShardIndex {
                 Objects.requireNonNull(groups.remove(groupId)).usage.release();
             }
         }
-        tenantsLeftOut.put(tenant, new GroupUsage(memory, tenant + "."));
+        tenantsLeftOut.put(tenant, new GroupUsage(memory, journal, tenant + "."));
     }
 
     /** Nothing is known of their groups in this shard, not even which there are. */

@@ -88,7 +88,7 @@ public final class ShardLog {
         // In this order: a trim follows its copy, so the end then includes the whole copy.
         this.startOffset = journal.startOffset(topic.partitionId(shard));
         this.nextOffset = journal.nextOffset(topic.partitionId(shard));
-        this.index = new ShardIndex(memory, startOffset);
+        this.index = new ShardIndex(memory, topic.birthJournal(shard), startOffset);
         // A restored shard is read from the bucket, for which no later loading should have to wait.
         this.unwantedBefore = journal.mayNeedBucket(topic.partitionId(shard), startOffset) ? nextOffset : 0;
     }

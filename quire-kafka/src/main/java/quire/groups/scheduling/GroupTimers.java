@@ -1,5 +1,6 @@
 package quire.groups.scheduling;
 
+import java.util.function.ObjLongConsumer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +18,6 @@ import org.apache.kafka.server.util.timer.Timer;
 import org.apache.kafka.server.util.timer.TimerTask;
 import org.jspecify.annotations.Nullable;
 import quire.groups.limits.Footprint;
-import quire.groups.limits.GroupMemory;
 
 /**
  * One shard's timers. Each is charged to its group's tenant, since the library leaves some running for members that
@@ -29,13 +29,14 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
             List.of("heartbeat-", "session-timeout-", "rebalance-timeout-", "join-", "sync-");
 
     private final Timer wheel;
-    private final GroupMemory memory;
+    private final ObjLongConsumer<String> memory;
     private final GroupWork work;
     private final Function<String, @Nullable String> groupOfKey;
     private final Map<String, Timeout> byKey = new HashMap<>();
     private boolean closed;
 
-    public GroupTimers(Timer wheel, GroupMemory memory, GroupWork work, Function<String, @Nullable String> groupOfKey) {
+    /** @param memory charges so many bytes to a group */
+    public GroupTimers(Timer wheel, ObjLongConsumer<String> memory, GroupWork work, Function<String, @Nullable String> groupOfKey) {
         this.wheel = wheel;
         this.memory = memory;
         this.work = work;
@@ -145,7 +146,7 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
 
         void charge(int sign) {
             if (groupId != null) {
-                memory.charge(groupId, sign * Footprint.ofTimer(key));
+                memory.accept(groupId, sign * Footprint.ofTimer(key));
             }
         }
 

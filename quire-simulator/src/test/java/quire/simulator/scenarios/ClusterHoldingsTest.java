@@ -1,5 +1,8 @@
 package quire.simulator.scenarios;
 
+import quire.model.metadata.Build;
+import quire.simulator.SimulatedPartition;
+import quire.controller.placement.PoolLayout;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,14 +32,17 @@ import quire.simulator.SimulatedNode;
 class ClusterHoldingsTest {
     private static final String TENANT = "acme";
 
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(6).start();
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(6).pool(new PoolLayout.PerNode(1, 0, 6, 4)).start();
+    private final List<SimulatedPartition> shards = cluster.createTopic(Topic.GROUPS, 6, Map.of());
     private final List<GroupHoldings> holdings = new ArrayList<>();
     private final SimulatedNode last = cluster.nodes().getLast();
     private boolean isSettled = true;
+    private boolean isLoaded = true;
 
     ClusterHoldingsTest() {
         cluster.nodes().forEach(node -> holdings.add(connect(node)));
         cluster.createPartition("acme.orders");
+        cluster.healAndSettle();
         limitTo(1000);
     }
 
@@ -49,7 +55,7 @@ class ClusterHoldingsTest {
         for (int join = 0; join < limit + 200; join++) {
             GroupHoldings node = holdings.get(Math.min(random.nextInt(6), random.nextInt(6)));
             if (node.here(TENANT).members() + node.elsewhere(TENANT).members() < limit) {
-                node.add(TENANT, new Held(0, 1, 0));
+                add(node, 1);
                 admitted++;
             }
             cluster.runFor(ofMillis(20));
@@ -62,7 +68,7 @@ class ClusterHoldingsTest {
     void nothingIsSaidOfATenantThatIsFarFromItsQuotaUntilThatIsLowered() {
         var messages = new AtomicInteger();
         cluster.network().hold(sent -> sent.message() instanceof QuotaMessage && messages.incrementAndGet() < 0);
-        holdings.forEach(node -> node.add(TENANT, new Held(0, 80, 0)));
+        holdings.forEach(node -> add(node, 80));
         cluster.runFor(ofSeconds(5));
         assertThat(messages).hasValue(0);
 
@@ -75,7 +81,7 @@ class ClusterHoldingsTest {
     }
 
     @Test
-    void aDeadNodesGroupsCeaseToCount() {
+    void aDeadNodesGroupsCeaseToCountIfTheNextLeaderFindsNone() {
         fillLast();
         last.kill();
         cluster.runFor(ofSeconds(5));
@@ -86,6 +92,7 @@ class ClusterHoldingsTest {
     @Test
     void aDeadNodesGroupsCountForAsLongAsOthersNeedToLoadThem() {
         fillLast();
+        isLoaded = false;
         last.kill();
         cluster.runFor(ofSeconds(2));
 
@@ -107,7 +114,6 @@ class ClusterHoldingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "They count for half a minute at most", withExceptions = AssertionError.class)
     void aDeadNodesGroupsCountHoweverLongTheirLoadingTakes() {
         SimulatedCluster pooled = SimulatedCluster.withNodes(4).pool(1, 1).start();
         List<GroupHoldings> others = killCoordinatorOfTenGroups(pooled, new AtomicBoolean());
@@ -117,18 +123,101 @@ class ClusterHoldingsTest {
         assertThat(others).allMatch(other -> other.elsewhere(TENANT).groups() == 10);
     }
 
+    @Test
+    void beforeTheFinalisationADeadNodesGroupsCountUntilAnotherHasLoadedThemToo() {
+        var isLoaded = new AtomicBoolean();
+        SimulatedCluster pooled = SimulatedCluster.withNodes(4).pool(1, 1).unfinalised().start();
+        List<GroupHoldings> others = killCoordinatorOfTenGroups(pooled, isLoaded);
+
+        pooled.runFor(ofSeconds(60));
+        assertThat(others).allMatch(other -> other.elsewhere(TENANT).groups() == 10);
+
+        isLoaded.set(true);
+        pooled.runFor(ofSeconds(2));
+        assertThat(others).allMatch(other -> other.elsewhere(TENANT).groups() == 0);
+    }
+
+    @Test
+    void groupsThatAreBeingLoadedCountOnce() {
+        fillLast();
+        SimulatedPartition shard = shardOf(last);
+        isLoaded = false;
+        last.kill();
+        shard.awaitLeaderOtherThan(last);
+
+        for (int part = 0; part < 4; part++) {
+            holdings.get(cluster.nodes().indexOf(shard.leader())).add(TENANT, shard.journal(), new Held(0, 250, 0));
+            cluster.runFor(ofSeconds(1));
+            assertThat(totalsKnownToRunningNodes()).containsOnly(1000L);
+        }
+        isLoaded = true;
+        cluster.runFor(ofSeconds(2));
+        assertThat(totalsKnownToRunningNodes()).containsOnly(1000L);
+    }
+
+    /** As after a failed write, or when it has lost its followers. */
+    @Test
+    void groupsThatTheirLeaderHasLetGoOfCountUntilItHasLoadedAgain() {
+        fillLast();
+        isLoaded = false;
+        add(holdings.getLast(), -1000);
+        cluster.runFor(ofSeconds(40));
+        assertThat(totalsKnownToRunningNodes()).containsOnly(1000L);
+
+        add(holdings.getLast(), 900);
+        cluster.runFor(ofSeconds(1));
+        isLoaded = true;
+        cluster.runFor(ofSeconds(1));
+        assertThat(totalsKnownToRunningNodes()).containsOnly(900L);
+    }
+
+    @Test
+    void aNodeThatStartsIsToldOfAJournalThatNobodyHasLoaded() {
+        fillLast();
+        isLoaded = false;
+        last.kill();
+        cluster.runFor(ofSeconds(5));
+        last.start();
+        GroupHoldings fresh = connect(last);
+        cluster.runFor(ofSeconds(40));
+
+        assertThat(fresh.elsewhere(TENANT).members()).isEqualTo(1000);
+    }
+
+    @Test
+    void roomIsKeptForWhatADeadNodeHadNotAnnounced() {
+        add(holdings.getLast(), 80);
+        isLoaded = false;
+        last.kill();
+        cluster.runFor(ofSeconds(40));
+        assertThat(knownAtFirst() + holdings.getFirst().reservedOf(1000)).isBetween(80L, 100L);
+
+        isLoaded = true;
+        cluster.runFor(ofSeconds(2));
+        assertThat(holdings.getFirst().reservedOf(1000)).isZero();
+    }
+
+    private List<Long> totalsKnownToRunningNodes() {
+        return cluster.nodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .map(node -> holdings.get(cluster.nodes().indexOf(node)))
+                .map(node -> node.here(TENANT).members() + node.elsewhere(TENANT).members())
+                .toList();
+    }
+
     /** Returns the other nodes' holdings. */
     private List<GroupHoldings> killCoordinatorOfTenGroups(SimulatedCluster pooled, AtomicBoolean isLoaded) {
-        SimulatedNode coordinator = pooled.createPartition(Topic.GROUPS).leader();
+        SimulatedPartition shard = pooled.createPartition(Topic.GROUPS);
+        SimulatedNode coordinator = shard.leader();
         pooled.administer(new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 10L)));
         List<GroupHoldings> others = pooled.nodes().stream()
                 .filter(node -> node != coordinator)
                 .map(this::connect)
                 .toList();
+        connect(coordinator).add(TENANT, shard.journal(), new Held(10, 0, 0));
+        pooled.runFor(ofSeconds(2));
         pooled.nodes()
                 .forEach(node -> node.broker().service(HoldingsExchange.class).followLoading(_ -> isLoaded.get()));
-        connect(coordinator).add(TENANT, new Held(10, 0, 0));
-        pooled.runFor(ofSeconds(2));
         if (others.getFirst().elsewhere(TENANT).groups() != 10) {
             throw new IllegalStateException("the groups weren't announced");
         }
@@ -138,7 +227,7 @@ class ClusterHoldingsTest {
 
     @Test
     void aRestartedNodeIsToldAgain() {
-        holdings.getFirst().add(TENANT, new Held(0, 900, 0));
+        add(holdings.getFirst(), 900);
         cluster.runFor(ofSeconds(1));
         last.restart();
         GroupHoldings fresh = connect(last);
@@ -150,7 +239,7 @@ class ClusterHoldingsTest {
     @Test
     void aCountIsExactAndCorrectsWhatWasAnnounced() {
         fillLast();
-        holdings.getLast().add(TENANT, new Held(0, -1, 0));
+        add(holdings.getLast(), -1);
         cluster.runFor(ofSeconds(1));
         assertThat(knownAtFirst()).isEqualTo(1000);
 
@@ -177,8 +266,16 @@ class ClusterHoldingsTest {
         assertThat(countAtFirst()).isZero();
     }
 
+    private void add(GroupHoldings node, long members) {
+        node.add(TENANT, shardOf(cluster.nodes().get(holdings.indexOf(node))).journal(), new Held(0, members, 0));
+    }
+
+    private SimulatedPartition shardOf(SimulatedNode leader) {
+        return shards.stream().filter(shard -> shard.leader() == leader).findFirst().orElseThrow();
+    }
+
     private void fillLast() {
-        holdings.getLast().add(TENANT, new Held(0, 1000, 0));
+        add(holdings.getLast(), 1000);
         cluster.runFor(ofSeconds(1));
         assertThat(knownAtFirst()).isEqualTo(1000);
     }
@@ -199,6 +296,7 @@ class ClusterHoldingsTest {
     private GroupHoldings connect(SimulatedNode node) {
         var own = new GroupHoldings(node.broker().cluster().catalog().tenants());
         node.broker().service(HoldingsExchange.class).connect(own, _ -> isSettled);
+        node.broker().service(HoldingsExchange.class).followLoading(_ -> isLoaded);
         return own;
     }
 }

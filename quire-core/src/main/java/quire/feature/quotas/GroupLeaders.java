@@ -1,0 +1,87 @@
+package quire.feature.quotas;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quire.feature.quotas.QuotaMessage.JournalEpoch;
+import quire.model.metadata.ClusterState;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Topic;
+
+/** Who leads the journals that hold groups, and which of those leaders this node has yet to hear from. */
+final class GroupLeaders {
+    private final SortedMap<Integer, JournalRow> rows = new TreeMap<>();
+
+    /** By journal that may not be loaded yet, the last node that had loaded it, or nobody if this node can't tell. */
+    private final SortedMap<Integer, Integer> formerLeaders = new TreeMap<>();
+
+    private @Nullable Topic shards;
+    private int[] journals = {};
+
+    /** Returns whether any of them has begun an epoch. */
+    boolean follow(ClusterState cluster) {
+        if (cluster.catalog().topic(Topic.GROUPS) instanceof Topic topic && !topic.equals(shards)) {
+            shards = topic;
+            journals = IntStream.range(0, topic.partitionCount())
+                    .map(topic::birthJournal)
+                    .distinct()
+                    .toArray();
+        }
+        boolean hasChanged = false;
+        for (int journal : journals) {
+            if (journal >= cluster.topology().journals().size()) {
+                // A saved catalog comes before the topology.
+                continue;
+            }
+            JournalRow row = cluster.topology().journal(journal);
+            JournalRow before = rows.put(journal, row);
+            if (before == null || before.epoch() != row.epoch()) {
+                formerLeaders.putIfAbsent(journal, before == null ? JournalRow.NOBODY : before.leader());
+                hasChanged = true;
+            }
+        }
+        return hasChanged;
+    }
+
+    /** Nobody if that epoch has ended, has no leader, or hasn't begun as far as this node knows. */
+    int leaderOf(JournalEpoch epoch) {
+        return rows.get(epoch.journal()) instanceof JournalRow row && row.epoch() == epoch.epoch()
+                ? row.leader()
+                : JournalRow.NOBODY;
+    }
+
+    boolean hasEnded(JournalEpoch epoch) {
+        return rows.get(epoch.journal()) instanceof JournalRow row && row.epoch() > epoch.epoch();
+    }
+
+    List<JournalEpoch> ledBy(int node) {
+        return rows.values().stream()
+                .filter(row -> row.leader() == node)
+                .map(GroupLeaders::epochOf)
+                .toList();
+    }
+
+    /** The present epochs of the journals that may not be loaded yet. */
+    List<JournalEpoch> awaited() {
+        return formerLeaders.keySet().stream()
+                .map(rows::get)
+                .map(GroupLeaders::epochOf)
+                .toList();
+    }
+
+    /** The nodes that last spoke for those journals. */
+    Set<Integer> formerLeaders() {
+        return Set.copyOf(formerLeaders.values());
+    }
+
+    void noteLoaded(int journal) {
+        formerLeaders.remove(journal);
+    }
+
+    private static JournalEpoch epochOf(JournalRow row) {
+        return new JournalEpoch(row.id(), row.epoch());
+    }
+}
