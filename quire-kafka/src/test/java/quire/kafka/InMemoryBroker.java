@@ -103,6 +103,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     /** Given how long a command's client has been silent. */
     public volatile LongPredicate isOvertaken = _ -> false;
 
+    /** What {@link #confirmRevocations} answers. */
+    public volatile AdminResult revocationsHeard = AdminResult.OK;
+
     /** What {@link #sync} answers. Tests put a pending or a false one here. */
     public volatile CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
     /** What {@link LedJournal#confirm} answers. */
@@ -469,6 +472,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public CompletableFuture<List<AdminResult>> deleteTopics(
             List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation) {
         return administer(List.copyOf(commands), timeoutMillis, cancellation);
+    }
+
+    @Override
+    public CompletableFuture<AdminResult> confirmRevocations(String tenant, long timeoutMillis) {
+        return ask(() -> revocationsHeard);
     }
 
     @Override

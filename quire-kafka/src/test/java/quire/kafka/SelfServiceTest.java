@@ -34,6 +34,8 @@ import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
@@ -42,11 +44,13 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.AdminResult;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantAcls;
@@ -98,6 +102,25 @@ class SelfServiceTest {
                         .names()
                         .get())
                 .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+
+    @Test
+    void aRemovalThatFindsNothingSaysSoOnlyOnceTheLeadersKnow() {
+        var everything = new DeleteAclsRequestData()
+                .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(AclBindingFilter.ANY)));
+        node.broker.revocationsHeard = AdminResult.unheardBy(List.of(4, 5));
+
+        assertThat(delete(full, "acme.gone", Scram.SHA_256)).containsExactly(Errors.REQUEST_TIMED_OUT);
+        assertThat(full.call(everything, DeleteAclsResponseData.class).filterResults())
+                .singleElement()
+                .matches(result -> result.errorCode() == Errors.REQUEST_TIMED_OUT.code());
+
+        node.broker.revocationsHeard = AdminResult.OK;
+
+        assertThat(delete(full, "acme.gone", Scram.SHA_256)).containsExactly(Errors.RESOURCE_NOT_FOUND);
+        assertThat(full.call(everything, DeleteAclsResponseData.class).filterResults())
+                .singleElement()
+                .matches(result -> result.errorCode() == Errors.NONE.code());
     }
 
     @Test

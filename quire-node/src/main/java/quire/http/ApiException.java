@@ -2,6 +2,7 @@ package quire.http;
 
 import java.util.List;
 import quire.http.report.Phrases;
+import quire.model.metadata.AdminResult;
 
 /** A refused request, on either side of the connection. Its reason travels as the body, in plain text. */
 public final class ApiException extends RuntimeException {
@@ -36,6 +37,11 @@ public final class ApiException extends RuntimeException {
     /** A refusal that says nothing of any node's health. */
     public boolean isBusy() {
         return status == UNAVAILABLE && reason.startsWith(BUSY);
+    }
+
+    /** A revocation that is committed, though some nodes may not have heard of it. */
+    public boolean isSaved() {
+        return status == UNAVAILABLE && reason.startsWith(AdminResult.SAVED);
     }
 
     public int status() {

@@ -42,6 +42,7 @@ import quire.http.report.UpgradeReport;
 import quire.kafka.Caller;
 import quire.model.WatchedFuture;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Login;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 
@@ -194,13 +195,14 @@ final class HttpRoutes {
             case "GET /api/node/ledgers" -> within(shares, () -> usage.ledgers(request));
             case "POST /api/tenants" -> slowly(() -> tenants.create(request));
             case "POST /api/tenant/delete" ->
-                slowly(() -> orders.give(request, tenants.delete(request)).join());
+                slowly(() -> orders.revoke(request, request.text("name"), () -> tenants.delete(request)));
             case "POST /api/tenant/suspend" -> orders.give(request, TenantRoutes.setSuspended(request, true));
             case "POST /api/tenant/resume" -> orders.give(request, TenantRoutes.setSuspended(request, false));
             case "POST /api/login" ->
                 slowly(() -> orders.give(request, tenants.putLogin(request)).join());
             case "POST /api/login/revoke" ->
-                slowly(() -> orders.give(request, tenants.revoke(request)).join());
+                slowly(() ->
+                        orders.revoke(request, Login.tenantOf(request.text("name")), () -> tenants.revoke(request)));
             case "POST /api/quotas" -> orders.give(request, TenantRoutes.setQuotas(request));
             default -> completedFuture(ConsoleFiles.serve(request));
         };

@@ -4,10 +4,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quire.model.metadata.Acl;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantAcls;
@@ -56,14 +58,17 @@ final class AccessWorkload implements Workload {
         if (!isCreated) {
             ask(
                     new TenantCommand.Create(new Tenant(OWNER.name(), List.of(OWNER), Map.of()), 400),
-                    () -> isCreated = true);
+                    _ -> isCreated = true);
         } else if (!kept.isEmpty() && random.chance(0.4)) {
             String name = random.oneOf(List.copyOf(kept));
             kept.remove(name);
-            ask(change(name, false), () -> removed.add(name));
+            ask(change(name, false), asked -> {
+                removed.add(name);
+                checkLeadersLack(name, asked);
+            });
         } else {
             String name = (random.chance(0.7) ? ACL : OWNER.name() + ".") + names++;
-            ask(change(name, true), () -> kept.add(name));
+            ask(change(name, true), _ -> kept.add(name));
         }
     }
 
@@ -75,15 +80,26 @@ final class AccessWorkload implements Workload {
         return new TenantCommand.ChangeAcls(OWNER, adds ? acl : List.of(), adds ? List.of() : acl);
     }
 
-    private void ask(AdminCommand command, Runnable onConfirmed) {
+    private void ask(AdminCommand command, Consumer<SimulatedNode> onConfirmed) {
         SimulatedNode node = random.oneOf(cluster.nodes());
         if (node.isRunning()) {
             world.note(() -> "OWNER " + command);
             var _ = node.broker().administer(List.of(command), 1000).thenAccept(results -> {
                 if (results.getFirst().isOk()) {
-                    onConfirmed.run();
+                    onConfirmed.accept(node);
                 }
             });
+        }
+    }
+
+    private void checkLeadersLack(String name, SimulatedNode asked) {
+        for (JournalRow row : asked.broker().cluster().topology().journals()) {
+            if (row.hasLeader()
+                    && cluster.node(row.leader()).process() instanceof NodeProcess leader
+                    && leader.broker.led(row.id()) != null
+                    && namesIn(leader.broker.cluster().catalog().tenants()).contains(name)) {
+                throw world.violation("the removal of %s was confirmed, but %s still has it", name, leader.node);
+            }
         }
     }
 

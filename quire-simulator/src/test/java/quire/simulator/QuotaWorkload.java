@@ -1,16 +1,15 @@
 package quire.simulator;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.HashMap;
-import quire.model.metadata.Topic;
-import quire.broker.LedJournal;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import quire.broker.LedJournal;
 import quire.feature.quotas.GroupHoldings;
 import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
@@ -20,6 +19,7 @@ import quire.feature.quotas.RateMeters;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
+import quire.model.metadata.Topic;
 
 /**
  * In one schedule in five, has a tenant spend a rate and hold groups on every node. No node's share may exceed the rate or fall
@@ -51,7 +51,8 @@ final class QuotaWorkload implements Workload {
 
         void hold(int journal, Held now) {
             Held before = Objects.requireNonNullElse(held.put(journal, now), Held.NOTHING);
-            holdings.add(TENANT, journal, new Held(now.groups() - before.groups(), now.members() - before.members(), 0));
+            holdings.add(
+                    TENANT, journal, new Held(now.groups() - before.groups(), now.members() - before.members(), 0));
         }
     }
 
@@ -74,8 +75,13 @@ final class QuotaWorkload implements Workload {
     public void prepare() {
         if (isOn) {
             cluster.coordinators.create();
-            Topic shards = Objects.requireNonNull(cluster.consensus.committed().catalog().topic(Topic.GROUPS));
-            journals = IntStream.range(0, shards.partitionCount()).map(shards::birthJournal).distinct().boxed().toList();
+            Topic shards = Objects.requireNonNull(
+                    cluster.consensus.committed().catalog().topic(Topic.GROUPS));
+            journals = IntStream.range(0, shards.partitionCount())
+                    .map(shards::birthJournal)
+                    .distinct()
+                    .boxed()
+                    .toList();
             keepLoading();
         }
     }
@@ -166,7 +172,9 @@ final class QuotaWorkload implements Workload {
         process.broker.service(HoldingsExchange.class).connect(holdings, _ -> true);
         if (!isLimited(process)) {
             var _ = process.broker.administer(
-                    List.of(new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, GROUPS, Quota.GROUP_MEMBERS, 1L))), 5000);
+                    List.of(new TenantCommand.SetQuotas(
+                            Tenant.DEFAULTS, Map.of(Quota.GROUPS, GROUPS, Quota.GROUP_MEMBERS, 1L))),
+                    5000);
         }
         RateMeter meter = meters.open(TENANT, Quota.REQUESTS, process.elapsedNanos());
         meter.setLimit(RATE);

@@ -16,6 +16,7 @@ import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
 import quire.cli.support.Password;
 import quire.cli.support.Table;
+import quire.http.ApiException;
 import quire.http.client.TenantClient;
 import quire.http.report.TenantReport;
 import quire.model.metadata.Quota;
@@ -203,9 +204,22 @@ public final class TenantCommands {
             }
             String secret = password.get();
             ClientSettings.Writer files = settings.prepare(api.bootstrap);
-            tenants.putLogin(login, Verifier.of(secret), shortNames ? TenantReport.Names.SHORT : style.names(), isNew);
+            ApiException unheard = null;
+            try {
+                tenants.putLogin(
+                        login, Verifier.of(secret), shortNames ? TenantReport.Names.SHORT : style.names(), isNew);
+            } catch (ApiException e) {
+                if (!e.isSaved()) {
+                    throw e;
+                }
+                unheard = e;
+            }
+            // A password that is saved must be shown, even if the old one still works somewhere.
             password.print(login, secret, output);
             files.write(login, secret);
+            if (unheard != null) {
+                throw unheard;
+            }
             requireInForce(tenants);
         }
     }

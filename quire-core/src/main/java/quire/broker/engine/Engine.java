@@ -20,9 +20,9 @@ import quire.broker.RecalledCatalog;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
 import quire.broker.journal.HostedJournal;
+import quire.broker.metadata.AccessWithdrawals;
 import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.RegistrationNotices;
-import quire.broker.metadata.TopicDeletions;
 import quire.broker.write.ProducedBatch;
 import quire.model.Message;
 import quire.model.RequestCancellation;
@@ -214,8 +214,9 @@ public final class Engine implements Broker {
     @Override
     public CompletableFuture<List<AdminResult>> administer(
             List<AdminCommand> commands, long timeoutMillis, RequestCancellation cancellation) {
-        if (commands.stream().anyMatch(TopicDeletions::takesTopicsWithATenant)) {
-            return onEngine(result -> node.deletions.delete(commands, timeoutMillis, cancellation, result::complete));
+        if (commands.stream().anyMatch(AccessWithdrawals::isRevocation)) {
+            return onEngine(
+                    result -> node.withdrawals.withdraw(commands, timeoutMillis, cancellation, result::complete));
         }
         return onEngine(result -> node.admin.call(commands, timeoutMillis, cancellation, result::complete));
     }
@@ -223,7 +224,12 @@ public final class Engine implements Broker {
     @Override
     public CompletableFuture<List<AdminResult>> deleteTopics(
             List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation) {
-        return onEngine(result -> node.deletions.delete(commands, timeoutMillis, cancellation, result::complete));
+        return onEngine(result -> node.withdrawals.withdraw(commands, timeoutMillis, cancellation, result::complete));
+    }
+
+    @Override
+    public CompletableFuture<AdminResult> confirmRevocations(String tenant, long timeoutMillis) {
+        return onEngine(result -> node.withdrawals.confirm(tenant, timeoutMillis, result::complete));
     }
 
     @Override

@@ -21,13 +21,13 @@ import quire.broker.link.MinorityWatch;
 import quire.broker.link.NeighbourProbes;
 import quire.broker.link.NodeMessenger;
 import quire.broker.link.SuspectedNodes;
+import quire.broker.metadata.AccessWithdrawals;
 import quire.broker.metadata.AdminCalls;
 import quire.broker.metadata.CatalogCache;
 import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.PauseWatch;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
-import quire.broker.metadata.TopicDeletions;
 import quire.broker.read.BacklogReads;
 import quire.broker.read.DetachedReads;
 import quire.broker.read.PartitionReads;
@@ -73,7 +73,7 @@ final class NodeAssembler {
     final AdminCalls admin;
     final ReadBarrier barrier;
     final FrontEndCalls frontEndCalls;
-    final TopicDeletions deletions;
+    final AccessWithdrawals withdrawals;
     final ProducerIds producerIds;
     final WriteDispatcher writes;
     final QuarantinedReplicas quarantined;
@@ -119,7 +119,7 @@ final class NodeAssembler {
         barrier = new ReadBarrier(
                 self, cluster, host.engine(), admin::sync, () -> status.state() == ServingState.SERVING);
         frontEndCalls = new FrontEndCalls(messenger, cluster::version, host.engine());
-        deletions = new TopicDeletions(self, cluster, admin, messenger);
+        withdrawals = new AccessWithdrawals(self, cluster, admin, messenger);
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
 
         var backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
@@ -240,7 +240,7 @@ final class NodeAssembler {
         services.add(new ControllerMessageHandler(
                 config, cluster, contact, messenger, feed, admin, heartbeat, notices, journals));
         services.add(admin);
-        services.add(deletions);
+        services.add(withdrawals);
         services.everyTick(producerIds::tick, () -> catchUpBudget.tick(store.unflushedBytes()), backlogReads::tick);
         // Ahead of the calls, since it notes each answer before that answer's query acts on it.
         services.add(history);

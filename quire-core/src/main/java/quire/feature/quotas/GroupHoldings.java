@@ -32,6 +32,7 @@ public final class GroupHoldings {
 
     /** What this node held when it last announced the tenant. */
     final Map<String, HeldByJournal> announced = new ConcurrentHashMap<>();
+
     final NavigableSet<String> due = new ConcurrentSkipListSet<>();
     private final Tenants tenants;
     private final Map<String, HeldByJournal> here = new ConcurrentHashMap<>();
@@ -71,7 +72,9 @@ public final class GroupHoldings {
      * rests on it is never final.
      */
     public long reservedOf(long limit) {
-        return peers instanceof Peers others ? limit / (2L * others.nodes()) * Math.min(silentLeaders, others.nodes()) : 0;
+        return peers instanceof Peers others
+                ? limit / (2L * others.nodes()) * Math.min(silentLeaders, others.nodes())
+                : 0;
     }
 
     /** See {@link Peers#count}. */

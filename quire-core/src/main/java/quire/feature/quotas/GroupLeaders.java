@@ -1,6 +1,7 @@
 package quire.feature.quotas;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -67,8 +68,7 @@ final class GroupLeaders {
     /** The present epochs of the journals that may not be loaded yet. */
     List<JournalEpoch> awaited() {
         return formerLeaders.keySet().stream()
-                .map(rows::get)
-                .map(GroupLeaders::epochOf)
+                .map(journal -> epochOf(Objects.requireNonNull(rows.get(journal))))
                 .toList();
     }
 

@@ -1,11 +1,5 @@
 package quire.feature.quotas;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import quire.feature.quotas.QuotaMessage.JournalFigure;
-import quire.feature.quotas.QuotaMessage.JournalEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,21 +9,27 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.quotas.QuotaMessage.AnnounceHoldings;
 import quire.feature.quotas.QuotaMessage.CountHoldings;
 import quire.feature.quotas.QuotaMessage.HoldingsCounted;
 import quire.feature.quotas.QuotaMessage.HoldingsHeard;
+import quire.feature.quotas.QuotaMessage.JournalEpoch;
+import quire.feature.quotas.QuotaMessage.JournalFigure;
 import quire.feature.quotas.QuotaMessage.TenantHolding;
 import quire.model.WatchedFuture;
-import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
@@ -56,6 +56,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         final Set<String> untold = new LinkedHashSet<>();
         /** As told by node. */
         final Map<String, Held> holdings = new HashMap<>();
+
         long incarnation;
         long incarnationHeard;
         long lastHeard;
@@ -214,7 +215,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         rounds = 0;
         for (int journal : List.copyOf(provisional.keySet())) {
             if (isLoaded.test(journal) || leaders.ledBy(self()).stream().noneMatch(led -> led.journal() == journal)) {
-                holdings.due.addAll(provisional.remove(journal));
+                holdings.due.addAll(Objects.requireNonNull(provisional.remove(journal)));
             }
         }
         reviewLimits();
@@ -234,7 +235,11 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
             long version = node.cluster().version();
             List<JournalEpoch> named = tellsByJournal ? journals : List.of();
             node.calls()
-                    .ask(() -> leader, id -> new CountHoldings(id, version, List.of(), named), HoldingsCounted.class, PATIENCE)
+                    .ask(
+                            () -> leader,
+                            id -> new CountHoldings(id, version, List.of(), named),
+                            HoldingsCounted.class,
+                            PATIENCE)
                     .thenAccept(reply -> {
                         asked.remove(leader);
                         if (reply.isPresent()) {
@@ -258,8 +263,8 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         leaders.noteLoaded(epoch.journal());
         Set<Integer> formerLeaders = leaders.formerLeaders();
         for (int former : List.copyOf(formerHoldings.keySet())) {
-            if (!formerLeaders.contains(former)) {
-                changed.addAll(formerHoldings.remove(former).keySet());
+            if (!formerLeaders.contains(former) && formerHoldings.remove(former) instanceof Map<String, Held> kept) {
+                changed.addAll(kept.keySet());
             }
         }
         changed.forEach(this::addUp);
@@ -303,7 +308,8 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     private void takeFiguresOf(String tenant) {
         List<JournalEpoch> led = tellsByJournal ? leaders.ledBy(self()) : List.of();
         // Another thread loads them, so a journal must be loaded both before and after they are read.
-        List<JournalEpoch> loaded = led.stream().filter(epoch -> isLoaded.test(epoch.journal())).toList();
+        List<JournalEpoch> loaded =
+                led.stream().filter(epoch -> isLoaded.test(epoch.journal())).toList();
         HeldByJournal here = holdings.hereByJournal(tenant);
         GroupHoldings.put(holdings.announced, tenant, here);
         for (JournalEpoch epoch : led) {
@@ -312,7 +318,9 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
                 figures.put(tenant, figure);
             } else {
                 figures.raise(tenant, figure);
-                provisional.computeIfAbsent(epoch.journal(), _ -> new HashSet<>()).add(tenant);
+                provisional
+                        .computeIfAbsent(epoch.journal(), _ -> new HashSet<>())
+                        .add(tenant);
             }
         }
     }
@@ -407,8 +415,9 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         List<CompletableFuture<Void>> answers = new ArrayList<>();
         long version = node.cluster().version();
         peers.forEach((other, peer) -> {
-            List<String> tenants =
-                    waiting.keySet().stream().filter(tenant -> hasAnnounced(other, peer, tenant)).toList();
+            List<String> tenants = waiting.keySet().stream()
+                    .filter(tenant -> hasAnnounced(other, peer, tenant))
+                    .toList();
             if (peer.counts() && !tenants.isEmpty()) {
                 answers.add(node.calls()
                         .ask(

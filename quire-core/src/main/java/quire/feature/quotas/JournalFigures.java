@@ -56,7 +56,8 @@ final class JournalFigures {
         loadedEpochs.put(loaded.journal(), loaded.epoch());
         List<String> changed = new ArrayList<>();
         byTenant.forEach((tenant, figures) -> {
-            if (figures.keySet().removeIf(source -> source.journal() == loaded.journal() && source.epoch() < loaded.epoch())) {
+            if (figures.keySet()
+                    .removeIf(source -> source.journal() == loaded.journal() && source.epoch() < loaded.epoch())) {
                 changed.add(tenant);
             }
         });

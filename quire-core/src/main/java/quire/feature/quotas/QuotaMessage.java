@@ -1,11 +1,11 @@
 package quire.feature.quotas;
 
-import quire.model.codec.Since;
 import java.util.List;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.spi.MessageFamily;
 
 /** What nodes tell each other of tenants' use of their quotas. */
@@ -99,7 +99,11 @@ public sealed interface QuotaMessage extends Message {
      * @param tenants if there are none, the answer comes only if the node has loaded and announced its groups
      * @param journals those that it must lead and have loaded for that. If there are none, it is all that it leads.
      */
-    record CountHoldings(long id, long version, List<String> tenants, @Since(3) List<JournalEpoch> journals) implements QuotaMessage {}
+    record CountHoldings(
+            long id,
+            long version,
+            List<String> tenants,
+            @Since(3) List<JournalEpoch> journals) implements QuotaMessage {}
 
     record HoldingsCounted(long id, List<TenantHolding> rows) implements QuotaMessage, PeerReply {}
 
@@ -123,8 +127,12 @@ public sealed interface QuotaMessage extends Message {
             .add(
                     148,
                     CountHoldings.class,
-                    (m, out) -> out.int64(m.id()).int64(m.version()).list(m.tenants(), (name, o) -> o.string(name)).structs(m.journals(), JournalEpoch::write),
-                    in -> new CountHoldings(in.int64(), in.int64(), in.list(ByteReader::string), in.structs(JournalEpoch::read)))
+                    (m, out) -> out.int64(m.id())
+                            .int64(m.version())
+                            .list(m.tenants(), (name, o) -> o.string(name))
+                            .structs(m.journals(), JournalEpoch::write),
+                    in -> new CountHoldings(
+                            in.int64(), in.int64(), in.list(ByteReader::string), in.structs(JournalEpoch::read)))
             .add(
                     149,
                     HoldingsCounted.class,

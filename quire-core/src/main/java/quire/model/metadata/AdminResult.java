@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import java.util.List;
 import java.util.Objects;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -18,6 +19,9 @@ public record AdminResult(Code code, long value, String message) {
 
     public static final AdminResult OVERTAKEN =
             refused(Code.TIMED_OUT, "it was held up and a later change overtook it, so it was not made");
+
+    /** How the message begins for a revocation that is committed, and not yet in force. */
+    public static final String SAVED = "the change is saved, but";
 
     public enum Code implements Coded {
         OK(0),
@@ -49,6 +53,16 @@ public record AdminResult(Code code, long value, String message) {
 
     public static AdminResult refused(Code code, String message) {
         return new AdminResult(code, 0, message);
+    }
+
+    public static AdminResult unheardBy(List<Integer> nodes) {
+        return refused(
+                Code.TIMED_OUT, SAVED + " nodes " + nodes + " may not have heard, and may go on serving as before");
+    }
+
+    /** Whether it is committed, though some node may still act as if it weren't. */
+    public boolean isUnheard() {
+        return equals(UNHEARD) || message.startsWith(SAVED);
     }
 
     public boolean isOk() {

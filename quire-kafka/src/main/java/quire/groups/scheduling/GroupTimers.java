@@ -1,6 +1,5 @@
 package quire.groups.scheduling;
 
-import java.util.function.ObjLongConsumer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -36,7 +36,11 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
     private boolean closed;
 
     /** @param memory charges so many bytes to a group */
-    public GroupTimers(Timer wheel, ObjLongConsumer<String> memory, GroupWork work, Function<String, @Nullable String> groupOfKey) {
+    public GroupTimers(
+            Timer wheel,
+            ObjLongConsumer<String> memory,
+            GroupWork work,
+            Function<String, @Nullable String> groupOfKey) {
         this.wheel = wheel;
         this.memory = memory;
         this.work = work;

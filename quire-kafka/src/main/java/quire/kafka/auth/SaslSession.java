@@ -100,12 +100,12 @@ final class SaslSession implements ClientSession {
     }
 
     @Override
-    public boolean mustLeave() {
+    public boolean mustLeave(boolean hasAnsweredAll) {
         if (!hasLostLogin()) {
             return false;
         }
-        // Its own request did this, and the answer is on its way.
-        boolean isOwedAnswer = caller.isChangingOwnLogin() && !wasSpared;
+        // Its own request did this, and the answer waits for the leaders, or is on its way.
+        boolean isOwedAnswer = caller.isChangingOwnLogin() && !(wasSpared && hasAnsweredAll);
         wasSpared = true;
         return !isOwedAnswer;
     }

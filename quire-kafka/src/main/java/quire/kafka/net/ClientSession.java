@@ -27,7 +27,7 @@ public interface ClientSession {
     default void beforeRequest() {}
 
     /** Asked about once a second. */
-    default boolean mustLeave() {
+    default boolean mustLeave(boolean hasAnsweredAll) {
         return false;
     }
 

@@ -393,6 +393,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Asked once a second. */
     boolean isOverdue() {
-        return session.mustLeave() || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share);
+        return session.mustLeave(hasAnsweredAll()) || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share);
     }
 }

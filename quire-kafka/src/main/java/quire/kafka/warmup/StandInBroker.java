@@ -118,6 +118,11 @@ final class StandInBroker implements Broker {
     }
 
     @Override
+    public CompletableFuture<AdminResult> confirmRevocations(String tenant, long timeoutMillis) {
+        return WatchedFuture.completedFuture(AdminResult.OK);
+    }
+
+    @Override
     public <S extends NodeService> S service(Class<S> type) {
         throw new IllegalArgumentException("this port is only for warming up");
     }

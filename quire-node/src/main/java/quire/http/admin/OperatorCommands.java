@@ -2,6 +2,7 @@ package quire.http.admin;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import quire.http.ApiException;
 import quire.http.NodeView;
 import quire.http.Request;
@@ -15,6 +16,28 @@ public record OperatorCommands(NodeView node) {
 
     public CompletableFuture<Response> give(Request request, AdminCommand command) {
         return giveAll(request, List.of(command)).thenApply(results -> answer(results.getFirst()));
+    }
+
+    /**
+     * Blocks. A revocation that finds nothing to take may be the repeat of one that timed out, so it says so only once the leaders know.
+     *
+     * @param revocation gives the command, or throws the refusal
+     */
+    public Response revoke(Request request, String tenant, Supplier<AdminCommand> revocation) {
+        try {
+            return give(request, revocation.get()).join();
+        } catch (ApiException e) {
+            if (e.status() != ApiException.NOT_FOUND) {
+                throw e;
+            }
+            AdminResult heard = node.broker()
+                    .confirmRevocations(tenant, CONTROLLER_TIMEOUT_MILLIS)
+                    .join();
+            throw heard.isOk()
+                    ? e
+                    : new ApiException(
+                            ApiException.UNAVAILABLE, e.reason() + "; if it was removed, " + heard.message());
+        }
     }
 
     CompletableFuture<List<AdminResult>> giveAll(Request request, List<AdminCommand> commands) {
@@ -44,7 +67,7 @@ public record OperatorCommands(NodeView node) {
             case TIMED_OUT ->
                 new ApiException(
                         ApiException.UNAVAILABLE,
-                        result.equals(AdminResult.UNHEARD)
+                        result.isUnheard()
                                 ? result.message() + "; see `quire status`"
                                 : "no controller answered, though it may yet take effect; see `quire status`");
             case THROTTLED -> new ApiException(ApiException.UNAVAILABLE, result.message());

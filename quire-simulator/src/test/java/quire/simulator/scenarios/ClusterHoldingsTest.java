@@ -1,8 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.Build;
-import quire.simulator.SimulatedPartition;
-import quire.controller.placement.PoolLayout;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.controller.placement.PoolLayout;
 import quire.feature.quotas.GroupHoldings;
 import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
@@ -27,12 +24,15 @@ import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
 
 /** What six nodes know of the members that one tenant's groups have on each other. */
 class ClusterHoldingsTest {
     private static final String TENANT = "acme";
 
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(6).pool(new PoolLayout.PerNode(1, 0, 6, 4)).start();
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(6)
+            .pool(new PoolLayout.PerNode(1, 0, 6, 4))
+            .start();
     private final List<SimulatedPartition> shards = cluster.createTopic(Topic.GROUPS, 6, Map.of());
     private final List<GroupHoldings> holdings = new ArrayList<>();
     private final SimulatedNode last = cluster.nodes().getLast();
@@ -126,7 +126,8 @@ class ClusterHoldingsTest {
     @Test
     void beforeTheFinalisationADeadNodesGroupsCountUntilAnotherHasLoadedThemToo() {
         var isLoaded = new AtomicBoolean();
-        SimulatedCluster pooled = SimulatedCluster.withNodes(4).pool(1, 1).unfinalised().start();
+        SimulatedCluster pooled =
+                SimulatedCluster.withNodes(4).pool(1, 1).unfinalised().start();
         List<GroupHoldings> others = killCoordinatorOfTenGroups(pooled, isLoaded);
 
         pooled.runFor(ofSeconds(60));
@@ -201,7 +202,8 @@ class ClusterHoldingsTest {
         return cluster.nodes().stream()
                 .filter(SimulatedNode::isRunning)
                 .map(node -> holdings.get(cluster.nodes().indexOf(node)))
-                .map(node -> node.here(TENANT).members() + node.elsewhere(TENANT).members())
+                .map(node ->
+                        node.here(TENANT).members() + node.elsewhere(TENANT).members())
                 .toList();
     }
 
@@ -271,7 +273,10 @@ class ClusterHoldingsTest {
     }
 
     private SimulatedPartition shardOf(SimulatedNode leader) {
-        return shards.stream().filter(shard -> shard.leader() == leader).findFirst().orElseThrow();
+        return shards.stream()
+                .filter(shard -> shard.leader() == leader)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void fillLast() {

@@ -1,17 +1,25 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.metadata.Acl;
+import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
+import quire.model.metadata.Topic;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -20,6 +28,9 @@ import quire.simulator.SimulatedPartition;
 /** A login is revoked while the leader of its tenant's partition hears no controller. */
 class UnheardRevocationTest {
     private static final Login LOGIN = new Login("acme", "old");
+    private static final Login OWNER = new Login("acme.owner", "secret");
+    private static final Acl ALLOWANCE = new Acl(2, "acme.orders", false, Acl.ANY, Acl.ANY, 3, true);
+    private static final Acl DENIAL = new Acl(2, "acme.orders", false, Acl.ANY, Acl.ANY, 4, false);
 
     private final SimulatedCluster cluster = SimulatedCluster.withNodes(6).start();
     private final List<SimulatedNode> controllers = cluster.nodes().subList(0, 3);
@@ -29,7 +40,8 @@ class UnheardRevocationTest {
 
     @BeforeEach
     void createTheTenant() {
-        assertThat(cluster.administer(new TenantCommand.Create(new Tenant("acme", List.of(LOGIN), Map.of()), 100)))
+        assertThat(cluster.administer(
+                        new TenantCommand.Create(new Tenant("acme", List.of(LOGIN, OWNER), Map.of()), 100)))
                 .matches(AdminResult::isOk);
         cluster.runFor(ofSeconds(1));
     }
@@ -46,10 +58,110 @@ class UnheardRevocationTest {
         assertThat(stillWritesWhenCutOff(partition.replicas())).isFalse();
     }
 
-    private boolean stillWritesWhenCutOff(List<SimulatedNode> cutOff) {
-        cutOff.forEach(node -> controllers.forEach(voter -> cluster.network().cut(node, voter)));
+    static Stream<AdminCommand> revocations() {
+        return Stream.of(
+                new TenantCommand.Revoke(LOGIN.name()),
+                new TenantCommand.PutLogin(new Login(LOGIN.name(), "new")),
+                new TenantCommand.SetSuspended("acme", true),
+                new TenantCommand.SetVerifier(OWNER, LOGIN.name(), "old", ""),
+                new TenantCommand.SetVerifier(OWNER, LOGIN.name(), "old", "new"),
+                new TenantCommand.ChangeAcls(OWNER, List.of(), List.of(ALLOWANCE)),
+                new TenantCommand.ChangeAcls(OWNER, List.of(ALLOWANCE, DENIAL), List.of()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("revocations")
+    void aRevocationIsNotConfirmedWhileTheTenantsJournalIsCutOff(AdminCommand revocation) {
+        cutOff(partition.replicas());
+
+        assertThat(outcomeOf(start(revocation))).isEqualTo(AdminResult.unheardBy(idsOfReplicas()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("revocations")
+    void aRevocationIsConfirmedOnceALaggingLeaderHasIt(AdminCommand revocation) {
+        var news = cluster.network().holdMetadataFor(leader);
+        var answer = start(revocation);
+        cluster.runFor(ofMillis(500));
+        assertThat(answer).isNotDone();
+
+        news.deliver();
+
+        assertThat(cluster.await(answer)).matches(AdminResult::isOk);
+    }
+
+    @Test
+    void aRepeatWaitsUntilTheJournalHasHeard() {
+        cutOff(partition.replicas());
+        var _ = outcomeOf(start(new TenantCommand.Revoke(LOGIN.name())));
+        var broker = cluster.activeController().broker();
+
+        assertThat(outcomeOf(broker.confirmRevocations("acme", 5000))).matches(AdminResult::isUnheard);
+        cluster.healAndSettle();
+        assertThat(outcomeOf(broker.confirmRevocations("acme", 5000))).matches(AdminResult::isOk);
+    }
+
+    @Test
+    void aJournalThatIsCutOffHoldsUpNoGrantAndNoOtherTenant() {
+        var other = new Login("shop", "old");
+        cluster.administer(new TenantCommand.Create(new Tenant("shop", List.of(other), Map.of()), 200));
+        cutOff(partition.replicas());
+
+        assertThat(Stream.of(
+                                new TenantCommand.SetVerifier(OWNER, "acme.new", "", "new"),
+                                new TenantCommand.ChangeAcls(OWNER, List.of(ALLOWANCE), List.of()),
+                                new TenantCommand.Revoke(other.name()))
+                        .map(cluster::administer))
+                .allMatch(AdminResult::isOk);
+    }
+
+    @Test
+    void aJournalOfGroupsThatIsCutOffHoldsUpEveryTenant() {
+        var other = new Login("shop", "old");
+        cluster.administer(new TenantCommand.Create(new Tenant("shop", List.of(other), Map.of()), 200));
+        cluster.createPartitionOn(Topic.GROUPS, Map.of(), partition.replicas());
+        cutOff(partition.replicas());
+
+        assertThat(outcomeOf(start(new TenantCommand.Revoke(other.name())))).matches(AdminResult::isUnheard);
+    }
+
+    @Test
+    void aJournalWithoutALeaderHoldsNothingUpIfOneOfItsReplicasHasHeard() {
+        List<SimulatedNode> replicas = partition.replicas();
+        replicas.forEach(SimulatedNode::kill);
         cluster.runFor(ofSeconds(5));
+        replicas.getFirst().start();
+        cluster.runFor(ofSeconds(2));
+        assertThat(partition.row().hasLeader()).isFalse();
+
         assertThat(cluster.administer(new TenantCommand.Revoke(LOGIN.name()))).matches(AdminResult::isOk);
+    }
+
+    private List<Integer> idsOfReplicas() {
+        return partition.replicas().stream().map(SimulatedNode::id).sorted().toList();
+    }
+
+    private CompletableFuture<AdminResult> start(AdminCommand command) {
+        return cluster.activeController()
+                .broker()
+                .administer(List.of(command), 5000)
+                .thenApply(List::getFirst);
+    }
+
+    private AdminResult outcomeOf(CompletableFuture<AdminResult> answer) {
+        cluster.runFor(ofSeconds(6));
+        return cluster.await(answer);
+    }
+
+    private void cutOff(List<SimulatedNode> nodes) {
+        nodes.forEach(node -> controllers.forEach(voter -> cluster.network().cut(node, voter)));
+        cluster.runFor(ofSeconds(5));
+    }
+
+    private boolean stillWritesWhenCutOff(List<SimulatedNode> cutOff) {
+        cutOff(cutOff);
+        assertThat(outcomeOf(start(new TenantCommand.Revoke(LOGIN.name()))))
+                .matches(result -> cutOff.size() == 1 ? result.isOk() : result.isUnheard());
         cluster.runFor(ofSeconds(10));
 
         boolean isAdmitted = leader.broker().cluster().catalog().tenants().login(LOGIN.name()) != null;

@@ -31,4 +31,24 @@ class UnheardRevocationCommandTest {
         cluster.quire("health", "--wait").checked();
         cluster.quire("tenant", "suspend", "acme").checked();
     }
+
+    @Test
+    void aSavedPasswordIsShownAndARepeatedRevocationFailsToo() {
+        cluster.controllerNodes()
+                .forEach(node -> cluster.quire("decommission", "" + node.id()).checked());
+        cluster.quire("tenant", "create", "acme").checked();
+        cluster.createTopic("acme.orders", 1);
+        cluster.quire("health", "--wait").checked();
+        List<NodeProcess> replicas = cluster.replicasOf("acme.orders", 0);
+
+        replicas.forEach(NodeProcess::pause);
+        Result rotated = cluster.quire("tenant", "rotate", "acme");
+        Result revoked = cluster.quire("tenant", "revoke", "acme");
+        Result repeated = cluster.quire("tenant", "revoke", "acme");
+        replicas.forEach(NodeProcess::resume);
+
+        assertThat(rotated.out()).containsIgnoringCase("password");
+        assertThat(List.of(rotated, revoked, repeated))
+                .allMatch(result -> result.exitCode() == 1 && result.err().contains("may not have heard"));
+    }
 }

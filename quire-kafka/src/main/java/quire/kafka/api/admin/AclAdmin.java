@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
@@ -223,19 +224,21 @@ public record AclAdmin(PartitionLocator locator) {
                             "The filters match the same ACLs over and over. None was deleted.");
                 }
             }
-            if (!removed.isEmpty()) {
+            Consumer<ApiError> answer = error -> {
+                if (error.isFailure()) {
+                    response.filterResults()
+                            .forEach(result -> result.setErrorCode(error.error().code())
+                                    .setErrorMessage(error.message())
+                                    .setMatchingAcls(List.of()));
+                }
+            };
+            if (removed.isEmpty()) {
+                commands.confirmRevocations(asker.tenant(), answer);
+            } else {
                 commands.add(
                         () -> new TenantCommand.ChangeAcls(
                                 asker, List.of(), removed.stream().distinct().toList()),
-                        error -> {
-                            if (error.isFailure()) {
-                                response.filterResults()
-                                        .forEach(result -> result.setErrorCode(
-                                                        error.error().code())
-                                                .setErrorMessage(error.message())
-                                                .setMatchingAcls(List.of()));
-                            }
-                        });
+                        answer);
             }
         };
         return ControllerCommands.afterSync(locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)

@@ -36,8 +36,11 @@ final class ControllerCommands {
 
     private record Pending(AdminCommand command, Consumer<ApiError> answer) {}
 
+    private record Repeat(String tenant, Consumer<ApiError> unheard) {}
+
     private final boolean validateOnly;
     private final List<Pending> pending = new ArrayList<>();
+    private final List<Repeat> repeats = new ArrayList<>();
 
     ControllerCommands(boolean validateOnly) {
         this.validateOnly = validateOnly;
@@ -88,7 +91,33 @@ final class ControllerCommands {
         }
     }
 
+    /**
+     * For a revocation that finds nothing left to take. It may be the repeat of one that timed out, so its answer waits as that one's did.
+     *
+     * @param unheard is given the error to answer with instead, if any
+     */
+    void confirmRevocations(String tenant, Consumer<ApiError> unheard) {
+        repeats.add(new Repeat(tenant, unheard));
+    }
+
     CompletableFuture<Void> run(Broker broker, int timeoutMillis, RequestContext context) {
+        int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+        CompletableFuture<Void> answered = runCommands(broker, timeout, context);
+        for (Repeat repeat : repeats) {
+            CompletableFuture<AdminResult> heard = broker.confirmRevocations(repeat.tenant(), timeout);
+            answered = answered.thenCompose(_ -> heard)
+                    .thenAcceptAsync(
+                            result -> {
+                                if (!result.isOk()) {
+                                    repeat.unheard().accept(new ApiError(Errors.REQUEST_TIMED_OUT, result.message()));
+                                }
+                            },
+                            context.executor());
+        }
+        return answered;
+    }
+
+    private CompletableFuture<Void> runCommands(Broker broker, int timeout, RequestContext context) {
         if (pending.isEmpty()) {
             return WatchedFuture.completedFuture(null);
         }
@@ -97,7 +126,6 @@ final class ControllerCommands {
             answer(new DryRun(broker.cluster()).judge(commands));
             return WatchedFuture.completedFuture(null);
         }
-        int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
         RequestCancellation client = context.cancellation() instanceof LateRequestCheck lateCheck
                 ? lateCheck.asOldAsItMayBe()
                 : context.cancellation();

@@ -138,9 +138,19 @@ public record LoginAdmin(PartitionLocator locator) {
                 commands.add(() -> command(asker, edit, edits), error -> {
                     result.setErrorCode(error.error().code()).setErrorMessage(error.message());
                     if (edit.login.equals(asker.name())) {
-                        caller.setChangingOwnLogin(error.isSuccess() && caller.isRevoked());
+                        caller.setChangingOwnLogin(
+                                (error.isSuccess() || error.is(Errors.REQUEST_TIMED_OUT)) && caller.isRevoked());
                     }
                 });
+            }
+            var absent = response.results().stream()
+                    .filter(result -> result.errorCode() == Errors.RESOURCE_NOT_FOUND.code())
+                    .toList();
+            if (!absent.isEmpty()) {
+                commands.confirmRevocations(
+                        asker.tenant(),
+                        error -> absent.forEach(result ->
+                                result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
             }
         };
         return ControllerCommands.afterSync(locator, context, ControllerCommands.DEFAULT_TIMEOUT_MILLIS, false, plan)
