@@ -16,6 +16,21 @@ tests:
               summary: "Journals that take no writes: 1. `quire status` says whom they wait for."
               runbook: docs/runbooks/journal-waits.md
 
+  - name: a node that is a little late after an outage pages nobody, but one that stays down is named
+    interval: 15s
+    input_series:
+      - {series: 'quire_cluster_awaited_node_journals{instance="a", awaited="4"}', values: _ 9 stale}
+      - {series: 'quire_cluster_awaited_node_journals{instance="a", awaited="7"}', values: _ 12 12 12 12}
+      - {series: 'quire_cluster_awaited_node_journals{instance="b", awaited="7"}', values: _ 12 12 12 12}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: QuireJournalsAwaitNode
+        exp_alerts:
+          - exp_labels: {severity: page, awaited: "7"}
+            exp_annotations:
+              summary: "Journals that wait for node 7: 12. Start it, or run `quire node lost 7`."
+              runbook: docs/runbooks/journal-waits.md
+
   - name: a move that is held up by a failover pages nobody, but one that stays stuck does
     interval: 15s
     input_series:

@@ -11,6 +11,14 @@ groups:
           summary: "Journals that take no writes: {{ $value }}. `quire status` says whom they wait for."
           runbook: docs/runbooks/journal-waits.md
 
+      - alert: QuireJournalsAwaitNode
+        expr: max by (awaited) (quire_cluster_awaited_node_journals) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Journals that wait for node {{ $labels.awaited }}: {{ $value }}. Start it, or run `quire node lost {{ $labels.awaited }}`."
+          runbook: docs/runbooks/journal-waits.md
+
       - alert: QuirePartitionsStuck
         expr: sum(quire_partition_moves_stuck) > 0
         for: 30s

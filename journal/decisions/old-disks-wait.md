@@ -1,6 +1,8 @@
 # Two old disks wait for the third replica
 <!-- index: Recovery -->
 
+The 5 s, and the argument at the end, gave way to [a wait for every member](an-outage-waits-for-every-member.md).
+
 **How it showed.** All three replicas were down, and two came back from snapshots, or one from a snapshot and one empty. The
 journal went on at once and reused offsets, even if the complete replica started a second later. That replica then halted the
 journal, but a partition that had moved out meanwhile went on, with 114 acknowledged writes gone.

@@ -1,6 +1,8 @@
 # Copies of two disks went unnoticed
 <!-- index: Recovery from a loss | a node notices that its folder is a copy, and two copies wait for the third replica -->
 
+Three copies [now wait too](../../decisions/an-outage-waits-for-every-member.md), and files' times are no longer compared.
+
 **Found by** a reading of the known issues. If two of a journal's replicas came back from recent snapshots without `--restored`, and the third stayed down or was a copy too, the journal lost what had been acknowledged since, and used its offsets again.
 
 **Cause.** A node judged its disk by the bytes alone, and [those can't tell](../../decisions/old-disks-wait.md).

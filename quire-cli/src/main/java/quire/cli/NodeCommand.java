@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quire.cli.logging.UncaughtFailures;
 import quire.cli.operate.DecommissionCommand;
+import quire.cli.operate.DiskCommands;
 import quire.cli.operate.NodeSetCommand;
 import quire.cli.operate.SafeToStopCommand;
 import quire.cli.support.CommandFailure;
@@ -33,7 +34,13 @@ import quire.storage.disk.FailedReadException;
             "Run a node in the foreground, change a running one, or take one out of a cluster.",
             "SIGTERM has a running node hand over its journals and exit."
         },
-        subcommands = {SafeToStopCommand.class, DecommissionCommand.class, NodeSetCommand.class},
+        subcommands = {
+            SafeToStopCommand.class,
+            DecommissionCommand.class,
+            DiskCommands.Lost.class,
+            DiskCommands.TrustCopies.class,
+            NodeSetCommand.class
+        },
         customSynopsis = {
             "quire node --id=N --data=DIR --host=HOST --port=P --controllers=ID@HOST:PORT,...",
             "                  [--config=FILE] [--set=KEY=VALUE]... [--restored]",

@@ -371,6 +371,7 @@ final class ActiveController {
                 state,
                 pending,
                 journal -> orders.acceptLoss(journal, pending),
+                word -> orders.takeWord(word, pending),
                 orders::move,
                 voters,
                 pool,

@@ -30,6 +30,13 @@ record OperatorOrders(
         return verdict;
     }
 
+    AdminResult takeWord(AdminCommand.AboutDisks word, PendingCommit pending) {
+        return switch (word) {
+            case AdminCommand.DeclareLost(int node) -> elector.declareLost(node, pending);
+            case AdminCommand.TrustCopies _ -> elector.trustCopies(pending);
+        };
+    }
+
     AdminResult acceptLoss(int journal, PendingCommit pending) {
         AdminResult result =
                 journal == AdminCommand.AcceptLoss.OF_PIECES ? AdminResult.OK : elector.acceptLoss(journal, pending);

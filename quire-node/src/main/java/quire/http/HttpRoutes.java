@@ -173,6 +173,8 @@ final class HttpRoutes {
             case "POST /api/upgrade/finalize" -> orders.give(request, new AdminCommand.FinaliseUpgrade());
             case "POST /api/duty" ->
                 orders.give(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
+            case "POST /api/node/lost" -> orders.give(request, new AdminCommand.DeclareLost(request.number("node")));
+            case "POST /api/node/trust-copies" -> orders.give(request, new AdminCommand.TrustCopies());
             case "POST /api/controller/set" ->
                 orders.give(request, new AdminCommand.SetControllers(ControllerList.parse(request.text("nodes"))));
             case "POST /api/journal/accept-loss" ->

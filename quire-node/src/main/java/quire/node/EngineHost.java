@@ -1,7 +1,6 @@
 package quire.node;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -119,10 +118,8 @@ final class EngineHost implements Host {
         this.bucketHost = NodeBucket.open(config, heapBytes, () -> threads("tier", TIER_THREADS));
         var random = new SecureRandom();
         var storeThreads = new StoreThreads(engineThread, loop.inStep(threads("flusher", 1)), threads("storage", 1));
-        Path storeFolder = config.data().resolve("store");
-        long lastCopiedMillis = FolderOrigin.lastCopiedInto(storeFolder);
         this.store = LogStore.open(
-                FileDisk.at(storeFolder),
+                FileDisk.at(config.data().resolve("store")),
                 StoreConfig.sizedFor(config.id(), heapBytes)
                         .sortingLaterBy(
                                 config.settings().get(Settings.BUCKET_NAME).isEmpty()
@@ -133,7 +130,7 @@ final class EngineHost implements Host {
                 random);
         this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.controllersFile = new KnownControllersFile(config.data());
-        this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data(), lastCopiedMillis);
+        this.origin = FolderOrigin.atStartOf(self.incarnation(), config.data());
         int eraAtStart = positionFile.read(store.clusterId()).era();
         this.receiver =
                 new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fatalErrors);

@@ -127,6 +127,10 @@ final class Consensus {
                 * Math.max(term / Quorum.TERMS_PER_LOSS + 1, IdFloors.secondsSinceOrigin(cluster.wallMillis()));
     }
 
+    boolean hasPendingProposals() {
+        return !pending.isEmpty();
+    }
+
     boolean hasLostCommits() {
         return hasLostCommits;
     }

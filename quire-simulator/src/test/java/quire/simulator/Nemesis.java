@@ -24,6 +24,7 @@ final class Nemesis {
     private final RandomStream ambushes;
 
     private final Operator operator;
+    private final DiskOutages diskOutages;
     private final List<Runnable> repertoire = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
     private final List<OldCopy> pairOfCopies = new ArrayList<>();
@@ -71,6 +72,8 @@ final class Nemesis {
         perhaps(0.1, operator::alterAgainAndAgain);
         perhaps(0.15, this::cutPowerDuringRecovery);
         perhaps(repertoire.isEmpty() ? 1 : 0.2, () -> victim().restart());
+        this.diskOutages = new DiskOutages(cluster, operator, this::areDisksSoundBesides, this::endLater);
+        repertoire.addAll(diskOutages.kinds());
         // The narrowest windows are those in which a change is under way.
         double pouncing = random.chance(0.5) ? 0 : random.between(10, 200) / 1000.0;
         cluster.consensus.afterEachCommit(() -> {
@@ -289,11 +292,12 @@ final class Nemesis {
     }
 
     private boolean areDisksSoundBesides(SimulatedNode spared) {
-        return cluster.nodes().stream()
-                .allMatch(node -> node == spared
-                        || (node.isRetired()
-                                ? node.replicasHeld() == 0
-                                : cluster.inspector.hasHealed(node) && !node.hasBadDisk()));
+        return !diskOutages.isAnyNodeGivenUp()
+                && cluster.nodes().stream()
+                        .allMatch(node -> node == spared
+                                || (node.isRetired()
+                                        ? node.replicasHeld() == 0
+                                        : cluster.inspector.hasHealed(node) && !node.hasBadDisk()));
     }
 
     /** More than is promised. But an empty disk is known for what it is, so nothing may be lost without a command. */

@@ -1,18 +1,22 @@
 package quire.simulator;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
+import quire.model.metadata.Build;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
+import quire.model.metadata.Topology;
 
 /** Changes topics, duties and the set of nodes at random, and afterwards does what a person would to tidy up. */
 final class Operator {
@@ -43,6 +47,7 @@ final class Operator {
     private int calls;
     private int keysMade;
     private boolean expectsLoss;
+    private boolean areCopiesWhole;
 
     Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -207,7 +212,11 @@ final class Operator {
         expectsLoss = true;
     }
 
-    /** Sees decommissions through, ends maintenance, restarts what has stopped, and accepts loss if need be. */
+    void knowCopiesToBeWhole() {
+        areCopiesWhole = true;
+    }
+
+    /** Sees decommissions through, ends maintenance, restarts what has stopped, ends waits, and accepts loss if need be. */
     void tidyUp(long healedAt) {
         for (SimulatedNode node : cluster.nodes()) {
             if (dutyOf(node) == NodeInfo.Duty.DECOMMISSION && canSpare(node)) {
@@ -219,11 +228,34 @@ final class Operator {
             }
             node.start();
         }
+        endWaits();
         if (expectsLoss && world.now() - healedAt > PATIENCE) {
             cluster.topology().journals().stream()
                     .filter(row -> !row.hasLeader())
                     .forEach(row -> submit(new AdminCommand.AcceptLoss(row.id())));
         }
+    }
+
+    /** By what {@code quire status} would ask for. A controller that lacks the commands is upgraded first. */
+    private void endWaits() {
+        Topology topology = cluster.topology();
+        List<AdminCommand> words = topology.journals().stream()
+                .flatMap(row -> topology.awaitedNodes(row).stream())
+                .distinct()
+                .filter(id -> cluster.node(id).isRetired())
+                .<AdminCommand>map(AdminCommand.DeclareLost::new)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (areCopiesWhole && !topology.journals().stream().allMatch(JournalRow::hasLeader)) {
+            words.add(new AdminCommand.TrustCopies());
+        }
+        if (!words.isEmpty()
+                && cluster.consensus.leader() != JournalRow.NOBODY
+                && cluster.activeController().process() instanceof NodeProcess process
+                && process.build().newest() < AdminCommand.AboutDisks.FIRST_VERSION) {
+            process.node.install(Build.THIS);
+            process.node.restart();
+        }
+        words.forEach(this::submit);
     }
 
     Optional<String> unfinished() {

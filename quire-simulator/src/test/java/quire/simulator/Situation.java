@@ -5,6 +5,9 @@ import java.util.EnumSet;
 /** What the schedules are meant to bring about. A campaign counts the schedules that did, so that none goes untried unseen. */
 enum Situation {
     TWO_OLD_DISKS,
+    TWO_DISKS_ROLLED_BACK_UNSEEN,
+    EVERY_DISK_COPIED_AFTER_A_CRASH,
+    NODE_RETURNS_AFTER_BEING_DECLARED_LOST,
     CONTROLLERS_CHANGED,
     CONTROLLERS_RESTORED_BESIDE_A_BAD_DISK,
     USAGE_OUTLASTS_ITS_NODE,

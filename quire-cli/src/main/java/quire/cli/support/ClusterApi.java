@@ -156,6 +156,20 @@ public final class ClusterApi {
         });
     }
 
+    public void declareLost(int id) {
+        call(node -> {
+            node.declareLost(id);
+            return id;
+        });
+    }
+
+    public void trustCopies() {
+        call(node -> {
+            node.trustCopies();
+            return true;
+        });
+    }
+
     public void acceptJournalLoss(int journal) {
         call(node -> {
             node.acceptJournalLoss(journal);

@@ -98,8 +98,14 @@ final class ReplicaStatusReporter {
                     + "; if no other replica has one, see `quire journal accept-loss`";
         }
         String reason = journal.topology().waitingFor(journal.row());
-        return !journal.row().hasLeader() && journal.isOnACopy()
-                ? reason + ". Node " + journal.self().node() + "'s folder is a copy, which may lack the last writes"
-                : reason;
+        if (journal.row().hasLeader() || !journal.isOnACopy()) {
+            return reason;
+        }
+        String doubt = ". Node " + journal.self().node() + "'s folder is a copy, which may lack the last writes";
+        return journal.row().isUnverified()
+                        || !journal.topology().awaitedNodes(journal.row()).isEmpty()
+                ? reason + doubt
+                : reason + doubt + ". Put an original back, or see `quire journal accept-loss`. Only if the copies were"
+                        + " made after the nodes had stopped, run `quire node trust-copies`";
     }
 }

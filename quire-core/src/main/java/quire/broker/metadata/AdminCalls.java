@@ -63,6 +63,12 @@ public final class AdminCalls implements NodeService {
             done.accept(List.of());
             return;
         }
+        if (commands.stream().anyMatch(AdminCommand.AboutDisks.class::isInstance) && hasOlderController()) {
+            String reason = "the active controller, node %d, runs a release without this command; upgrade it first";
+            done.accept(Collections.nCopies(
+                    commands.size(), AdminResult.refused(Code.INVALID, reason.formatted(messenger.controller()))));
+            return;
+        }
         Catalog catalog = cluster.catalog();
         String caller = AdminCallers.of(commands, catalog);
         int most = AdminCallers.mostCommandsAtOnce(caller, catalog.tenants());
@@ -75,6 +81,13 @@ public final class AdminCalls implements NodeService {
                 ? AdminCallers.tooMany(most)
                 : AdminResult.refused(Code.THROTTLED, "too many earlier changes are waiting; try again");
         done.accept(Collections.nCopies(commands.size(), refusal));
+    }
+
+    private boolean hasOlderController() {
+        return cluster.versions()
+                .buildOf(messenger.controller())
+                .filter(build -> build.newest() < AdminCommand.AboutDisks.FIRST_VERSION)
+                .isPresent();
     }
 
     void reserveProducerIds(int count, long timeoutMillis, Consumer<List<AdminResult>> done) {

@@ -25,6 +25,7 @@ import quire.model.metadata.TenantCommand;
 public final class AdminCommandExecutor {
     private final PendingCommit pending;
     private final IntFunction<AdminResult> acceptLoss;
+    private final Function<AdminCommand.AboutDisks, AdminResult> aboutDisks;
     private final Function<AdminCommand.MovePartitions, AdminResult> movePartitions;
     private final VoterKeeper voters;
     private final VersionRules versions;
@@ -46,6 +47,7 @@ public final class AdminCommandExecutor {
             ClusterState state,
             PendingCommit pending,
             IntFunction<AdminResult> acceptLoss,
+            Function<AdminCommand.AboutDisks, AdminResult> aboutDisks,
             Function<AdminCommand.MovePartitions, AdminResult> movePartitions,
             VoterKeeper voters,
             JournalPool pool,
@@ -58,6 +60,7 @@ public final class AdminCommandExecutor {
         this.versions = new VersionRules(state);
         this.voters = voters;
         this.acceptLoss = acceptLoss;
+        this.aboutDisks = aboutDisks;
         this.movePartitions = movePartitions;
         this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
         this.tenants = new TenantEditor(
@@ -126,6 +129,7 @@ public final class AdminCommandExecutor {
                     tenants.unlessDeleted(configure.group(), configure.tenantId(), () -> configureGroup(configure));
                 case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);
                 case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
+                case AdminCommand.AboutDisks word -> aboutDisks.apply(word);
                 case AdminCommand.AcceptLoss(int journal) -> acceptLoss.apply(journal);
                 case AdminCommand.ResumeDeletions _ -> {
                     pending.add(new Change.ResumeDeletions());

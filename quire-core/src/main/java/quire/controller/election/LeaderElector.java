@@ -154,6 +154,30 @@ public final class LeaderElector {
         }
     }
 
+    /** Has the election take a node that is down for one with an empty disk, until it registers again. */
+    public AdminResult declareLost(int id, PendingCommit pending) {
+        NodeInfo node = pending.topology().node(id);
+        if (node == null) {
+            return AdminResult.refused(AdminResult.Code.NOT_FOUND, "there is no node " + id);
+        }
+        if (node.isRunning()) {
+            return AdminResult.refused(
+                    AdminResult.Code.INVALID,
+                    "node " + id + " is running, as far as the controller knows; see `quire status`");
+        }
+        if (!node.isLost()) {
+            LOG.warn("An operator has declared node {} lost, so no journal waits for its disk", id);
+            pending.put(node.asLost());
+        }
+        return AdminResult.OK;
+    }
+
+    public AdminResult trustCopies(PendingCommit pending) {
+        LOG.warn("An operator has said that the running nodes' folders lack nothing, though they may be copies");
+        logComparison.trustCopies(pending.topology());
+        return AdminResult.OK;
+    }
+
     public AdminResult acceptLoss(int journal, PendingCommit pending) {
         if (!pending.hasJournal(journal)) {
             return AdminResult.refused(AdminResult.Code.NOT_FOUND, "there is no journal " + journal);

@@ -1,20 +1,21 @@
 package quire.controller.election;
 
-import java.util.ArrayList;
+import static quire.controller.election.ReportedLog.BY_LAST_WRITE;
+import static quire.controller.election.ReportedLog.BY_LENGTH;
+
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.membership.FailureDetector;
 import quire.model.metadata.AbsentReplica;
-import quire.model.metadata.CommitFloor;
 import quire.model.metadata.JournalRequest.ReportLog;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
@@ -24,61 +25,29 @@ import quire.model.metadata.Topology;
 /**
  * Elects a leader when every member of a journal's in-sync set has restarted or stopped.
  *
- * <p>Each member's disk had all that was committed, but any one disk may have been swapped for an older copy, and its
- * node can't tell. So one log proves nothing, while the longer of two does. The exception is a member that stopped
- * cleanly, and left word of that on its disk. A log that no other confirms is elected only once every replica has answered.
+ * <p>Each member's disk had all that was committed, but any disk may have been swapped for an older copy, and its node
+ * often can't tell. One true disk among them is enough, so the election hears every member, however long that takes, and takes the longest
+ * log. A node that an operator has declared lost counts as one with an empty disk. Only a member that stopped cleanly, and left word
+ * of that on its disk, speaks for the others. A log that no other confirms is elected only once every replica is accounted for.
  *
- * <p>Two bad disks can defeat that. They are exposed if their nodes know them for copies, by the row's floor, or by a replica that has committed more than they
- * hold. The journal then waits for the remaining member, or else for an operator.
+ * <p>If no true disk is among them, that shows if their nodes know them for copies, by the row's floor, or by a replica that has
+ * committed more than they hold. The journal then waits for an operator.
  */
 final class LogComparisonElection {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparisonElection.class);
-    private static final int ROLL_CALL_SECONDS = 3;
-
-    private static final int STRAGGLER_SECONDS = 5;
-
-    private record ReportedLog(Member from, ReportLog log) {
-        CommitFloor committed() {
-            return new CommitFloor(log.committedEpoch(), log.committedEnd());
-        }
-
-        /** Whether its disk has all that the member ever flushed, and so is no old copy. */
-        boolean isFinalDiskOf(@Nullable Member member) {
-            return member != null
-                    && member.disk() == from.disk()
-                    && log.finishedRun() != 0
-                    && member.incarnation() == log.finishedRun();
-        }
-
-        /** Whether its disk is the member's, and no copy that may have been made while that ran. */
-        boolean speaksForItsMember(JournalRow row) {
-            return row.hasDiskOf(from) && !log.isCopy();
-        }
-
-        boolean isBelow(CommitFloor floor) {
-            return floor.isAbove(end());
-        }
-
-        CommitFloor end() {
-            return new CommitFloor(log.lastEpoch(), log.end());
-        }
-    }
-
-    private static final Comparator<ReportedLog> BY_LENGTH = Comparator.comparingInt(
-                    (ReportedLog answer) -> answer.log().lastEpoch())
-            .thenComparingLong(answer -> answer.log().end());
-
-    /** Logs that went on from old disks have the later epoch, but that is worth nothing if nothing was written in it. */
-    private static final Comparator<ReportedLog> BY_LAST_WRITE = Comparator.comparingInt(
-                    (ReportedLog answer) -> answer.log().lastWritten().epoch())
-            .thenComparingLong(answer -> answer.log().lastWritten().end())
-            .thenComparing(BY_LENGTH);
 
     private final FailureDetector detector;
+    private final UnverifiedElection unverified;
+
+    /** The latest from each replica. Only those of the row's present epoch count. */
     private final Map<Integer, Map<Integer, ReportedLog>> answersByJournal = new HashMap<>();
+
+    /** The runs whose folders, by an operator's word, were copied only after their nodes had stopped. */
+    private Set<Member> trustedCopies = Set.of();
 
     LogComparisonElection(FailureDetector detector) {
         this.detector = detector;
+        this.unverified = new UnverifiedElection(detector);
     }
 
     void record(Member from, ReportLog report) {
@@ -87,11 +56,19 @@ final class LogComparisonElection {
                 .put(from.node(), new ReportedLog(from, report));
     }
 
+    /** The word holds for the runs of this moment, since a node that starts later may have yet another disk. */
+    void trustCopies(Topology topology) {
+        trustedCopies = topology.nodes().values().stream()
+                .filter(NodeInfo::isRunning)
+                .map(NodeInfo::member)
+                .collect(Collectors.toSet());
+    }
+
     /** The row's next state, or nothing while it must wait. */
     Optional<JournalRow> elect(JournalRow row, Topology topology) {
         List<ReportedLog> answers = answers(row, topology);
         if (row.isUnverified()) {
-            return electUnverified(row, answers, topology);
+            return unverified.elect(row, answers, topology);
         }
         List<ReportedLog> fromMembers = answers.stream()
                 .filter(answer -> row.memberOn(answer.from().node()) != null)
@@ -99,19 +76,17 @@ final class LogComparisonElection {
         long intact = fromMembers.stream()
                 .filter(answer -> row.hasDiskOf(answer.from()))
                 .count();
-        // A disk known to have lost something is the one bad disk, so it is no witness. But once every replica has
-        // answered, waiting gains nothing, and what it does hold is still a true prefix of some leader's log.
-        boolean allMembers = fromMembers.size() == row.inSync().size();
-        // Nothing commits without a second replica anyway, and that one would show if the metadata itself were old.
-        boolean corroborated = intact >= JournalRow.MIN_COPIES
-                || (answers.size() >= JournalRow.MIN_COPIES
-                        && fromMembers.stream()
-                                .anyMatch(answer -> answer.isFinalDiskOf(
-                                        row.memberOn(answer.from().node()))));
-        if (!corroborated && !(intact > 0 && answers.size() == row.replicas().size())) {
+        boolean allMembers = areAccountedFor(row.inSync().stream().map(Member::node), answers, topology);
+        boolean hasFinalDisk = fromMembers.stream().anyMatch(answer -> answer.isFinalDiskIn(row));
+        if (!allMembers && (!hasFinalDisk || mayYetHearMore(row, answers, topology))) {
             return Optional.empty();
         }
-        if (!allMembers && (mayYetHearMore(row, answers, topology) || anyHasJustStarted(fromMembers))) {
+        // Nothing commits without a second replica anyway, and that one would show if the metadata itself were old.
+        boolean corroborated =
+                intact >= JournalRow.MIN_COPIES || (hasFinalDisk && answers.size() >= JournalRow.MIN_COPIES);
+        // A disk known to have lost something is no witness. But once every replica is accounted for, waiting gains
+        // nothing, and what it does hold is still a true prefix of some leader's log.
+        if (!corroborated && !(intact > 0 && areAccountedFor(row.replicas().stream(), answers, topology))) {
             return Optional.empty();
         }
         ReportedLog longest = Collections.max(
@@ -124,17 +99,16 @@ final class LogComparisonElection {
             if (witness.log().committedEnd() > longest.log().end()) {
                 String proof = "node " + witness.from().node() + " has committed "
                         + witness.log().committedEnd();
-                return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
+                return allMembers ? Optional.of(distrustDisks(row, proof, longest, topology)) : Optional.empty();
             }
         }
         if (longest.isBelow(row.floor())) {
             String proof = "its leader in epoch " + row.floor().epoch() + " had committed "
                     + row.floor().end();
-            return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
+            return allMembers ? Optional.of(distrustDisks(row, proof, longest, topology)) : Optional.empty();
         }
-        // Once all have answered, copies must do: they look just like a cluster that was moved after a crash.
-        if (answers.size() < row.replicas().size()
-                && fromMembers.stream().noneMatch(answer -> answer.speaksForItsMember(row))) {
+        // A copy from just before a crash looks like one from just after it.
+        if (fromMembers.stream().noneMatch(answer -> speaksForItsMember(answer, row))) {
             return Optional.empty();
         }
         if (!corroborated) {
@@ -151,13 +125,21 @@ final class LogComparisonElection {
                 .filter(answer -> answer.log().isFlushed() && BY_LENGTH.compare(answer, longest) > 0)
                 .max(BY_LENGTH)
                 .orElse(longest);
-        return Optional.of(makeLeader(winner, withFindings(row, answers, winner)));
+        return Optional.of(winner.asLeaderOf(withFindings(row, answers, winner)));
     }
 
-    /** However long the outage was, the nodes that it struck come back at about the same time. */
-    private boolean anyHasJustStarted(List<ReportedLog> answers) {
-        return answers.stream()
-                .anyMatch(answer -> detector.startedWithin(answer.from().node(), STRAGGLER_SECONDS));
+    /** Whether each of these nodes has answered, or has been declared lost. */
+    private static boolean areAccountedFor(Stream<Integer> nodes, List<ReportedLog> answers, Topology topology) {
+        return nodes.allMatch(node -> topology.isLost(node) || hasAnswered(node, answers));
+    }
+
+    private static boolean hasAnswered(int node, List<ReportedLog> answers) {
+        return answers.stream().anyMatch(answer -> answer.from().node() == node);
+    }
+
+    /** Whether its disk is the member's, and no copy that may have been made while that ran. */
+    private boolean speaksForItsMember(ReportedLog answer, JournalRow row) {
+        return row.hasDiskOf(answer.from()) && (!answer.log().isCopy() || trustedCopies.contains(answer.from()));
     }
 
     /** The floor keeps logs that have just been shown to be old from electing each other, should the winner stop. */
@@ -184,77 +166,22 @@ final class LogComparisonElection {
         return next;
     }
 
-    /**
-     * Nobody knows who was last in sync, and the controllers' own disks may well be old, so the only complete log may be that
-     * of any replica, and all must answer. One that has no log may have passed it on to any node. A single log will do if it
-     * was in sync when last heard of.
-     */
-    private Optional<JournalRow> electUnverified(JournalRow row, List<ReportedLog> answers, Topology topology) {
-        if (!isRollCallOver(row, answers, topology)) {
-            return Optional.empty();
-        }
-        List<ReportedLog> logs =
-                answers.stream().filter(answer -> answer.log().end() > 0).toList();
-        ReportedLog longest = Collections.max(answers, BY_LENGTH);
-        boolean enough =
-                (topology.nodes().values().stream().allMatch(NodeInfo::isRunning) || logs.size() == answers.size())
-                        && (logs.size() >= JournalRow.MIN_COPIES
-                                || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
-        return enough && !longest.isBelow(row.floor())
-                ? Optional.of(makeLeader(longest, settled(row, answers)))
-                : Optional.empty();
-    }
-
     Optional<JournalRow> electFromAnyLog(JournalRow row, Topology topology) {
-        List<ReportedLog> answers = answers(row, topology);
-        return isRollCallOver(row, answers, topology)
-                ? Optional.of(makeLeader(Collections.max(answers, BY_LENGTH), settled(row, answers)))
-                : Optional.empty();
+        return unverified.electFromAnyLog(row, answers(row, topology), topology);
     }
 
-    private boolean isRollCallOver(JournalRow row, List<ReportedLog> answers, Topology topology) {
-        // Nodes that the table has never heard of need a moment to speak up too.
-        boolean isEarly = answers.stream()
-                .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
-        return !isEarly
-                && answers.size() >= row.replicas().size()
-                && topology.nodes().values().stream()
-                        .noneMatch(node -> !node.isRunning() && detector.mayBeStarting(node));
-    }
-
-    /**
-     * Gives an unverified journal to the nodes with the longest logs. A shorter one may lack acknowledged messages, so its disk
-     * is no evidence until it has caught up.
-     */
-    private static JournalRow settled(JournalRow row, List<ReportedLog> answers) {
-        ReportedLog longest = Collections.max(answers, BY_LENGTH);
-        List<Member> members = new ArrayList<>();
-        for (ReportedLog answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
-            members.add(
-                    answer.log().end() > 0 && BY_LENGTH.compare(answer, longest) == 0
-                            ? answer.from().withoutIncarnation()
-                            : answer.from().withoutDisk());
-        }
-        List<Integer> chosen = Stream.concat(members.stream().map(Member::node), row.replicas().stream())
-                .distinct()
-                .limit(JournalRow.COPIES)
-                .toList();
-
-        if (members.size() < JournalRow.MIN_COPIES) {
-            members.add(Member.placeholder(chosen.get(1)));
-        }
-        return row.withReplicas(row.replicas().stream().filter(chosen::contains).toList(), JournalRow.NOBODY)
-                .withInSync(members.stream().limit(JournalRow.COPIES).toList());
-    }
-
+    /** A clean stop proves a disk current only by the controllers' metadata. A node that is just starting would show if that were old. */
     private boolean mayYetHearMore(JournalRow row, List<ReportedLog> answers, Topology topology) {
         return row.replicas().stream()
-                .filter(id -> answers.stream().noneMatch(answer -> answer.from().node() == id))
+                .filter(id -> !hasAnswered(id, answers))
                 .anyMatch(id -> topology.node(id) instanceof NodeInfo node && detector.mayBeStarting(node));
     }
 
-    /** It goes into the row, so that the journal says why it waits, and still waits when the witness has gone. */
-    private static JournalRow distrustDisks(JournalRow row, String proof, ReportedLog longest) {
+    /**
+     * It goes into the row, so that the journal says why it waits, and still waits when the witness has gone. The disk of a node
+     * that was declared lost keeps its word, since it may yet turn up with the rest.
+     */
+    private static JournalRow distrustDisks(JournalRow row, String proof, ReportedLog longest, Topology topology) {
         LOG.error(
                 "Journal {} has lost acknowledged messages: {} entries, but the in-sync replicas"
                         + " hold only {}. It takes no writes until you run `quire journal accept-loss {}`. If a node was"
@@ -263,7 +190,9 @@ final class LogComparisonElection {
                 proof,
                 longest.log().end(),
                 row.id());
-        return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());
+        return row.withInSync(row.inSync().stream()
+                .map(member -> topology.isLost(member.node()) ? member : member.withoutDisk())
+                .toList());
     }
 
     /** For a witness that came after the election. No member is left to elect, so only accepted loss gives a leader. */
@@ -286,7 +215,7 @@ final class LogComparisonElection {
         List<ReportedLog> answers = answers(row, topology);
         return answers.stream()
                 .max(row.isUnverified() ? BY_LENGTH : BY_LAST_WRITE)
-                .map(longest -> makeLeader(longest, row.isUnverified() ? settled(row, answers) : row)
+                .map(longest -> longest.asLeaderOf(row.isUnverified() ? UnverifiedElection.settled(row, answers) : row)
                         .withLossAccepted());
     }
 
@@ -296,15 +225,5 @@ final class LogComparisonElection {
                         && topology.isRunning(answer.from())
                         && row.replicas().contains(answer.from().node()))
                 .toList();
-    }
-
-    /** The other members keep their old incarnations, so nothing commits until one of them has caught up and rejoined. */
-    private JournalRow makeLeader(ReportedLog winner, JournalRow row) {
-        answersByJournal.remove(row.id());
-        List<Member> members = new ArrayList<>(List.of(winner.from()));
-        row.inSync().stream()
-                .filter(member -> member.node() != winner.from().node())
-                .forEach(members::add);
-        return row.withLeader(winner.from().node()).withInSync(members);
     }
 }

@@ -170,7 +170,10 @@ public final class FailureDetector {
 
     private Liveness judge(NodeInfo node, int patience) {
         HeartbeatState watch = watch(node);
-        if (watch.refused || isStale(node) || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
+        if (node.isLost()
+                || watch.refused
+                || isStale(node)
+                || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
             return Liveness.FENCED;
         }
         // One that an earlier controller fenced may have been stale.
@@ -186,7 +189,7 @@ public final class FailureDetector {
 
     /** After an outage, nodes don't all come back at the same moment. */
     public boolean mayBeStarting(NodeInfo node) {
-        return silentTicks(node) <= STRAGGLER_TICKS && watch(node).staleTicks <= FIRST_METADATA_TICKS;
+        return !node.isLost() && silentTicks(node) <= STRAGGLER_TICKS && watch(node).staleTicks <= FIRST_METADATA_TICKS;
     }
 
     boolean heardWithin(NodeInfo node, int seconds) {
@@ -255,7 +258,7 @@ public final class FailureDetector {
 
     private HeartbeatState watch(NodeInfo node) {
         HeartbeatState watch = watches.get(node.id());
-        if (watch == null || !watch.member.equals(node.member())) {
+        if (watch == null || !(watch.member.equals(node.member()) || node.isLost())) {
             watch = new HeartbeatState(node.member(), tick);
             watches.put(node.id(), watch);
         }

@@ -178,10 +178,17 @@ final class ReplicaMover {
             List<NodeInfo> trusted,
             ReplicaPlacer placer,
             Int2IntOpenHashMap arriving) {
+        // A node that is declared lost may yet return, and show the others' disks to be old. So it keeps its place for
+        // the
+        // usual time, unless the journal can't commit without a new replica.
+        boolean lacksASecond = row.replicas().stream()
+                        .filter(id -> !pending.topology().isLost(id))
+                        .count()
+                < JournalRow.MIN_COPIES;
         // One that is down first, since it leaves the journal a copy short.
         List<NodeInfo> sources = row.replicas().stream()
                 .map(pending.topology()::node)
-                .filter(finisher::mustLeave)
+                .filter(node -> finisher.mustLeave(node) || (lacksASecond && node.isLost()))
                 .sorted(Comparator.comparing(NodeInfo::isRunning))
                 .toList();
         for (NodeInfo source : sources) {
@@ -310,7 +317,7 @@ final class ReplicaMover {
                 row.id(),
                 Math.round(10 * weights.applyAsDouble(row)) / 10.0,
                 source.id(),
-                finisher.mustLeave(source)
+                finisher.mustLeave(source) || source.isLost()
                         ? "is gone or going"
                         : !space.hasRoom(source.id())
                                 ? "is short of space"

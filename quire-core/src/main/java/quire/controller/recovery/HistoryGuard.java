@@ -179,8 +179,9 @@ public final class HistoryGuard {
                 floors.offsetAbove(state.acceptedLosses().offsetFloor())));
     }
 
+    /** It forgets the disk too: a node that old metadata calls lost may have returned in the history that is gone. */
     private static NodeInfo awaited(Member member, Address address, String rack, NodeInfo.Duty duty) {
-        return new NodeInfo(member.withoutIncarnation(), address, rack, NodeInfo.Liveness.FENCED, duty);
+        return new NodeInfo(Member.placeholder(member.node()), address, rack, NodeInfo.Liveness.FENCED, duty);
     }
 
     /** The journals that would be forked if the loss were accepted now, each with the nodes that would keep their logs. */

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 
 /** Something asked of the controller. A {@link Receipt} keeps it from being carried out twice. */
 public sealed interface AdminCommand
@@ -16,6 +17,7 @@ public sealed interface AdminCommand
                 AdminCommand.ConfigureGroup,
                 AdminCommand.ReserveProducerIds,
                 AdminCommand.SetDuty,
+                AdminCommand.AboutDisks,
                 AdminCommand.FinaliseUpgrade,
                 AdminCommand.SetControllers,
                 AdminCommand.AcceptLoss,
@@ -51,6 +53,22 @@ public sealed interface AdminCommand
     record ReserveProducerIds(int count) implements AdminCommand {}
 
     record SetDuty(int node, NodeInfo.Duty duty) implements AdminCommand {}
+
+    /**
+     * An operator's word that ends a wait after an outage. An outage can come before a finalisation, and a dead node prevents one. So
+     * these need only a controller that knows them, and store nothing that an older build can't read.
+     */
+    sealed interface AboutDisks extends AdminCommand {
+        int FIRST_VERSION = 3;
+    }
+
+    /** See {@link NodeInfo#isLost}. */
+    @Since(AboutDisks.FIRST_VERSION)
+    record DeclareLost(int node) implements AboutDisks {}
+
+    /** The running nodes' folders, where they are copies, were made after the originals were last written. */
+    @Since(AboutDisks.FIRST_VERSION)
+    record TrustCopies() implements AboutDisks {}
 
     /** Raises the cluster version to the newest that any node supports, if all do. */
     record FinaliseUpgrade() implements AdminCommand {}
@@ -112,6 +130,8 @@ public sealed interface AdminCommand
                     SetDuty.class,
                     (m, out) -> out.int32(m.node()).constant(m.duty()),
                     in -> new SetDuty(in.int32(), in.constant(NodeInfo.Duty.values())))
+            .add(82, DeclareLost.class, (m, out) -> out.int32(m.node()), in -> new DeclareLost(in.int32()))
+            .add(83, TrustCopies.class, (_, _) -> {}, _ -> new TrustCopies())
             .add(81, FinaliseUpgrade.class, (_, _) -> {}, _ -> new FinaliseUpgrade())
             .add(6, AcceptLoss.class, (m, out) -> out.int32(m.journal()), in -> new AcceptLoss(in.int32()))
             .add(61, ResumeDeletions.class, (_, _) -> {}, _ -> new ResumeDeletions())

@@ -10,6 +10,9 @@ import quire.model.codec.ByteWriter;
  * @param disk changes whenever the node knows that its disk was empty or lost something
  */
 public record Member(int node, long incarnation, long disk) {
+    /** In the row of a node that {@linkplain NodeInfo#isLost is lost}. A real disk's number is positive. */
+    static final long LOST_DISK = -1;
+
     /** Holds a node's place in an in-sync set, while matching none of its incarnations or disks. */
     public static Member placeholder(int node) {
         return new Member(node, 0, 0);

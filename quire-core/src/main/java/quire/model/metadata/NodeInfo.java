@@ -86,6 +86,20 @@ public record NodeInfo(
         return liveness != Liveness.FENCED;
     }
 
+    /**
+     * Whether an operator has said that nothing is to wait for its disk. The mark takes the place of the disk's number, so every
+     * cluster version can store it, and it goes when the node next registers.
+     */
+    public boolean isLost() {
+        return member.disk() == Member.LOST_DISK;
+    }
+
+    /** The same node, once it {@linkplain #isLost is lost}. */
+    public NodeInfo asLost() {
+        var marked = new Member(id(), member.incarnation(), Member.LOST_DISK);
+        return new NodeInfo(marked, address, rack, Liveness.FENCED, duty, twins, maxProducers, condition);
+    }
+
     /** Whether it should be in in-sync sets when there is a choice. */
     public boolean isOnDuty() {
         return liveness == Liveness.LIVE && duty != Duty.MAINTENANCE && !condition.holdsUpCommits();

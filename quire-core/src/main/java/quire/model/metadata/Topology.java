@@ -4,6 +4,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,24 +99,45 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
                     + " empty disk if its own is lost, and if it still waits, see `quire journal accept-loss`";
         }
         List<Integer> members = row.inSync().stream().map(Member::node).sorted().toList();
-        List<Integer> down = members.stream().filter(this::isDown).toList();
-        if (!down.isEmpty()) {
-            return "nodes " + down + " to return: the last in sync were " + members
-                    + ", and it takes two of them, one with a disk that isn't an old copy, to show which log is complete"
-                    + (members.size() - down.size() > 0 ? ". If a disk is lost, start its node with an empty one" : "");
+        List<Integer> awaited = awaitedNodes(row);
+        if (!awaited.isEmpty()) {
+            String reason = members.containsAll(awaited)
+                    ? "any of the last in sync, " + members + ", may have the only complete log"
+                    : "no second disk confirms the log of nodes " + members;
+            String commands =
+                    awaited.stream().map(id -> "`quire node lost " + id + "`").collect(Collectors.joining(" or "));
+            return "nodes " + awaited + " to return, since " + reason + ". For a node that won't, run " + commands;
         }
-        boolean anyIntact =
-                members.stream().anyMatch(id -> nodes.get(id) instanceof NodeInfo node && row.hasDiskOf(node.member()));
-        if (!anyIntact) {
-            return "an operator: nodes " + members
-                    + " all lost data from their disks, or were restored; see `quire journal accept-loss`";
+        return intactMembers(row) == 0
+                ? "an operator: nodes " + members
+                        + " all lost data from their disks, or were restored; see `quire journal accept-loss`"
+                : "nodes " + members + " to compare their logs";
+    }
+
+    /** The nodes that are down, and whose logs a journal without a leader waits for until they are {@linkplain #isLost lost}. */
+    public List<Integer> awaitedNodes(JournalRow row) {
+        if (row.hasLeader() || row.isUnverified()) {
+            return List.of();
         }
-        List<Integer> absent =
-                row.replicas().stream().filter(this::isDown).sorted().toList();
-        return absent.isEmpty()
-                ? "nodes " + members + " to compare their logs"
-                : "nodes " + absent + " to return, since no second disk confirms the log of nodes " + members
-                        + ". If a disk is lost, start its node with an empty one, or see `quire journal accept-loss`";
+        List<Integer> members = missingAmong(row.inSync().stream().map(Member::node));
+        return members.isEmpty() && intactMembers(row) == 1 ? missingAmong(row.replicas().stream()) : members;
+    }
+
+    private List<Integer> missingAmong(Stream<Integer> ids) {
+        return ids.filter(id -> isDown(id) && !isLost(id)).sorted().toList();
+    }
+
+    private long intactMembers(JournalRow row) {
+        return row.inSync().stream()
+                .filter(member -> nodes.get(member.node()) instanceof NodeInfo node
+                        && node.isRunning()
+                        && row.hasDiskOf(node.member()))
+                .count();
+    }
+
+    /** See {@link NodeInfo#isLost}. */
+    public boolean isLost(int id) {
+        return nodes.get(id) instanceof NodeInfo node && node.isLost();
     }
 
     private boolean isDown(int id) {

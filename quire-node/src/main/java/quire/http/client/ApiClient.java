@@ -240,6 +240,14 @@ public final class ApiClient {
         call("POST", "api/duty?node=" + id + "&duty=" + duty);
     }
 
+    public void declareLost(int id) throws IOException {
+        call("POST", "api/node/lost?node=" + id);
+    }
+
+    public void trustCopies() throws IOException {
+        call("POST", "api/node/trust-copies");
+    }
+
     public void acceptJournalLoss(int journal) throws IOException {
         call("POST", "api/journal/accept-loss?journal=" + journal);
     }

@@ -138,7 +138,8 @@ public final class Diagnosis {
                 .map(ReplicaStatus::waitingFor)
                 .filter(awaited -> !awaited.isEmpty())
                 .map(awaited -> "waiting for " + awaited)
-                .findFirst();
+                // A replica adds to the common reason what only it knows.
+                .max(Comparator.comparingInt(String::length));
         if (ownAccount.isPresent() || (leaderAtWork && inSync.size() >= JournalRow.MIN_COPIES)) {
             return ownAccount.orElse("");
         }
@@ -304,7 +305,10 @@ public final class Diagnosis {
         }
         if (report == null) {
             boolean retired = node.duty() == NodeInfo.Duty.DECOMMISSION && node.holds() == 0 && !node.controller();
-            if (!retired) {
+            if (!retired && survey.topology().isLost(node.id())) {
+                lesser.add("%s was declared lost; start it, or run `quire node decommission %d`"
+                        .formatted(name, node.id()));
+            } else if (!retired) {
                 lesser.add(name + (node.state() == NodeState.DOWN ? " is down" : " doesn't answer"));
             }
             return;

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Counters;
@@ -243,6 +244,15 @@ public final class Metrics {
                     .count();
             out.gauge("quire.cluster.journals", journals, "As the controller last said.", "health", lower(health));
         }
+        Map<Integer, Long> waiting = topology.journals().stream()
+                .flatMap(row -> topology.awaitedNodes(row).stream())
+                .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+        waiting.forEach((id, journals) -> out.gauge(
+                "quire.cluster.awaited.node.journals",
+                journals,
+                "Journals that wait for a node to return, or for `quire node lost`. Only while there are any.",
+                "awaited",
+                Integer.toString(id)));
     }
 
     private void zones(Topology topology) {

@@ -1,10 +1,8 @@
 package quire.node.disk;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
@@ -18,12 +16,12 @@ import quire.quorum.disk.ChecksummedFile;
 
 /**
  * Tells a copy of a data folder from its original, by two things that copying changes: when a file was born, and the serial of the volume under it.
+ * Each is only compared with what was recorded, and never with a clock, which may have been set back.
  *
  * @param volume empty if the kernel doesn't say
  * @param runsSinceCopied the latest incarnations that have started on this very folder; none if it has never been seen to be a copy
- * @param lastCopiedMillis the latest that {@link #lastCopiedInto} has given
  */
-public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceCopied, long lastCopiedMillis) {
+public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceCopied) {
     static final String NAME = "origin";
     /** Empty, and never written again. */
     static final String MARK = "origin.mark";
@@ -31,33 +29,13 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
     private static final Logger LOG = LoggerFactory.getLogger(FolderOrigin.class);
     private static final int RUNS_KEPT = 64;
 
-    /**
-     * A tool such as rsync replaces only the files that differ, which the mark never does. But it keeps their times of last change, so
-     * they seem to have been written before they were born. Gives the latest such birth, or 0. Ask before the store writes to them.
-     */
-    public static long lastCopiedInto(Path store) {
-        try (Stream<Path> files = Files.list(store)) {
-            long latestMillis = 0;
-            for (Path file : files.toList()) {
-                var times = Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-                if (times.creationTime().compareTo(times.lastModifiedTime()) > 0) {
-                    latestMillis = Math.max(latestMillis, times.creationTime().toMillis());
-                }
-            }
-            return latestMillis;
-        } catch (IOException | UncheckedIOException _) {
-            // There is no store yet, or opening it will say what is wrong.
-            return 0;
-        }
-    }
-
     /** A folder that can't be judged, as on a full disk, counts as it last did. */
-    public static FolderOrigin atStartOf(long incarnation, Path data, long lastCopiedMillis) {
-        return atStartOf(incarnation, data, lastCopiedMillis, Path.of("/sys/dev/block"));
+    public static FolderOrigin atStartOf(long incarnation, Path data) {
+        return atStartOf(incarnation, data, Path.of("/sys/dev/block"));
     }
 
-    static FolderOrigin atStartOf(long incarnation, Path data, long lastCopiedMillis, Path devices) {
-        var origin = new FolderOrigin(0, "", List.of(), 0);
+    static FolderOrigin atStartOf(long incarnation, Path data, Path devices) {
+        var origin = new FolderOrigin(0, "", List.of());
         try {
             Optional<FolderOrigin> saved = read(data.resolve(NAME));
             origin = saved.orElse(origin);
@@ -70,8 +48,7 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
                             .creationTime()
                             .toMillis(),
                     serialOf(deviceOf(mark, devices)),
-                    List.of(),
-                    lastCopiedMillis);
+                    List.of());
             origin = saved.isPresent() ? saved.get().followedBy(found, incarnation) : found;
             if (!saved.equals(Optional.of(origin))) {
                 ChecksummedFile.write(data.resolve(NAME), origin.encode());
@@ -84,7 +61,6 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
 
     private FolderOrigin followedBy(FolderOrigin found, long incarnation) {
         boolean isNewCopy = found.bornMillis != bornMillis
-                || found.lastCopiedMillis > lastCopiedMillis
                 || (!volume.isEmpty() && !found.volume.isEmpty() && !found.volume.equals(volume));
         if (isNewCopy) {
             LOG.info(
@@ -97,8 +73,7 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
                         found.volume,
                         Stream.concat(Stream.of(incarnation), earlier.stream())
                                 .limit(RUNS_KEPT)
-                                .toList(),
-                        found.lastCopiedMillis)
+                                .toList())
                 : found;
     }
 
@@ -130,13 +105,12 @@ public record FolderOrigin(long bornMillis, String volume, List<Long> runsSinceC
                 .int64(bornMillis)
                 .string(volume)
                 .list(runsSinceCopied, (run, out) -> out.int64(run))
-                .int64(lastCopiedMillis)
                 .toArray();
     }
 
     private static Optional<FolderOrigin> read(Path file) throws IOException {
         return (Files.exists(file) ? ChecksummedFile.read(file) : Optional.<byte[]>empty())
                 .map(bytes -> ByteReader.ofFields(ByteBuffer.wrap(bytes)))
-                .map(in -> new FolderOrigin(in.int64(), in.string(), in.list(ByteReader::int64), in.int64()));
+                .map(in -> new FolderOrigin(in.int64(), in.string(), in.list(ByteReader::int64)));
     }
 }

@@ -1,7 +1,6 @@
 package quire.node.disk;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,8 +18,7 @@ class FolderOriginTest {
 
     private FolderOrigin start(long incarnation, String folder) throws IOException {
         Path data = Files.createDirectories(root.resolve(folder));
-        return FolderOrigin.atStartOf(
-                incarnation, data, FolderOrigin.lastCopiedInto(data.resolve("store")), root.resolve("devices"));
+        return FolderOrigin.atStartOf(incarnation, data, root.resolve("devices"));
     }
 
     private void setSerial(String serial) throws IOException {
@@ -52,20 +50,13 @@ class FolderOriginTest {
     }
 
     @Test
-    void aFolderIsACopyIfOnlyItsLogWasPutBack() throws IOException {
+    void aClockThatIsSetBackMakesNoCopy() throws IOException {
+        start(1, "data");
         Path log = Files.createDirectories(root.resolve("data/store")).resolve("1.log");
         Files.writeString(log, "ordered, paid");
-        start(1, "data");
+        Files.setLastModifiedTime(log, FileTime.from(Instant.now().minusSeconds(3600)));
+
         assertThat(start(2, "data").wasCopiedSince(1)).isFalse();
-
-        Path older = Files.writeString(log.resolveSibling("1.log.part"), "ordered");
-        Files.setLastModifiedTime(older, FileTime.from(Instant.now().minusSeconds(60)));
-        Files.move(older, log, REPLACE_EXISTING);
-
-        assertThat(start(3, "data").wasCopiedSince(2)).isTrue();
-        assertThat(start(4, "data").wasCopiedSince(3)).isFalse();
-        Files.writeString(log, "ordered, packed");
-        assertThat(start(5, "data").wasCopiedSince(4)).isFalse();
     }
 
     @Test

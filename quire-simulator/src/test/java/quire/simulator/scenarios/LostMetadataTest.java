@@ -231,6 +231,8 @@ class LostMetadataTest {
         rollBack.run();
         cluster.nodes().subList(0, 3).forEach(SimulatedNode::start);
         cluster.runFor(ofSeconds(15));
+        assertThat(orders.row().hasLeader()).isFalse();
+        absent.declareLost();
         orders.produce("written since").awaitAcknowledged();
 
         cluster.heal();

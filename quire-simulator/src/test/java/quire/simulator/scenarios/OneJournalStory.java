@@ -1,5 +1,8 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Map;
 import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
@@ -24,5 +27,17 @@ abstract class OneJournalStory {
         a = orders.leader();
         b = orders.followers().getFirst();
         c = orders.followers().getLast();
+    }
+
+    void assertItKeepsWaiting() {
+        cluster.runFor(ofSeconds(15));
+        assertThat(orders.row().hasLeader()).isFalse();
+    }
+
+    /** Checks that the journal waits for a node and says so, and then has the operator end the wait. */
+    void giveUpOn(SimulatedNode absent) {
+        assertItKeepsWaiting();
+        assertThat(cluster.topology().waitingFor(orders.row())).contains("`quire node lost " + absent.id() + "`");
+        absent.declareLost();
     }
 }

@@ -21,11 +21,6 @@ class OutageTest extends OneJournalStory {
         List.of(a, b, c).forEach(SimulatedNode::losePower);
     }
 
-    private void assertItKeepsWaiting() {
-        cluster.runFor(ofSeconds(15));
-        assertThat(orders.row().hasLeader()).isFalse();
-    }
-
     @Test
     void aPowerCutOfEveryNodeLosesNothingThatWasAcknowledged() {
         var saved = orders.fill(60);
@@ -46,6 +41,7 @@ class OutageTest extends OneJournalStory {
         a.start();
         assertItKeepsWaiting();
         b.start();
+        giveUpOn(c);
 
         assertThat(orders.consumeAll()).containsExactly("paid");
     }
@@ -110,6 +106,7 @@ class OutageTest extends OneJournalStory {
         a.replaceDisk(old);
         a.start();
         c.start();
+        giveUpOn(b);
 
         assertThat(orders.consumeAll()).containsExactly("paid");
     }

@@ -58,6 +58,7 @@ class RestoredDisksTest extends OneJournalStory {
 
         List.of(a, b, c).forEach(SimulatedNode::losePower);
         List.of(a, b).forEach(SimulatedNode::start);
+        giveUpOn(c);
 
         assertThat(orders.consumeAll()).containsExactly("ordered", "paid");
     }

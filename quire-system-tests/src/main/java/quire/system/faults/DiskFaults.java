@@ -159,6 +159,8 @@ final class DiskFaults {
             DiskDamage.restore(strike.testbed.diskCopy(node), node.data());
         }
         strike.cluster.startStopped();
+        OperatorsWord.checkWaitFor(strike, "node trust-copies");
+        OperatorsWord.give(strike, "node trust-copies");
         strike.cluster.awaitReady();
         powerCutAll(strike);
     }

@@ -101,7 +101,10 @@ final class ProcessFaults {
     static void killAllOneStaysDown(Strike strike) {
         strike.cluster.killAll();
         strike.others().forEach(NodeProcess::start);
+        String command = "node lost " + strike.victim.id();
+        OperatorsWord.checkWaitFor(strike, command);
         strike.end();
+        OperatorsWord.give(strike, command);
         strike.awaitWrites(Duration.ofSeconds(62));
         strike.victim.start();
     }

@@ -101,12 +101,13 @@ final class Strike {
         sleepBetween(500, 3000);
     }
 
-    /** Returns when all partitions have taken a new write, or at the limit: the checker is the judge of that. */
-    void awaitWrites(Duration limit) {
+    /** Returns when all partitions have taken a new write, or at the limit, and says whether they have. The checker judges delays. */
+    boolean awaitWrites(Duration limit) {
         long since = history.now();
         while (!recorder.hasWrittenSince(since) && history.now() - since < limit.toNanos() / 1000) {
             Await.sleep(Duration.ofMillis(100));
         }
+        return recorder.hasWrittenSince(since);
     }
 
     /** For a victim that is down, once the others have taken writes without it. Metadata may lag, but not for long. */

@@ -1,0 +1,87 @@
+package quire.controller.election;
+
+import static quire.controller.election.ReportedLog.BY_LENGTH;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import quire.controller.membership.FailureDetector;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Topology;
+
+/** Elects a leader for a journal whose row is {@linkplain JournalRow#isUnverified from before a loss of metadata}. */
+final class UnverifiedElection {
+    private static final int ROLL_CALL_SECONDS = 3;
+
+    private final FailureDetector detector;
+
+    UnverifiedElection(FailureDetector detector) {
+        this.detector = detector;
+    }
+
+    /**
+     * Nobody knows who was last in sync, and the controllers' own disks may well be old, so the only complete log may be that
+     * of any replica, and all must answer. One that has no log may have passed it on to any node. A single log will do if it
+     * was in sync when last heard of.
+     */
+    Optional<JournalRow> elect(JournalRow row, List<ReportedLog> answers, Topology topology) {
+        if (!isRollCallOver(row, answers, topology)) {
+            return Optional.empty();
+        }
+        List<ReportedLog> logs =
+                answers.stream().filter(answer -> answer.log().end() > 0).toList();
+        ReportedLog longest = Collections.max(answers, BY_LENGTH);
+        boolean enough =
+                (topology.nodes().values().stream().allMatch(NodeInfo::isRunning) || logs.size() == answers.size())
+                        && (logs.size() >= JournalRow.MIN_COPIES
+                                || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
+        return enough && !longest.isBelow(row.floor())
+                ? Optional.of(longest.asLeaderOf(settled(row, answers)))
+                : Optional.empty();
+    }
+
+    Optional<JournalRow> electFromAnyLog(JournalRow row, List<ReportedLog> answers, Topology topology) {
+        return isRollCallOver(row, answers, topology)
+                ? Optional.of(Collections.max(answers, BY_LENGTH).asLeaderOf(settled(row, answers)))
+                : Optional.empty();
+    }
+
+    private boolean isRollCallOver(JournalRow row, List<ReportedLog> answers, Topology topology) {
+        // Nodes that the table has never heard of need a moment to speak up too.
+        boolean isEarly = answers.stream()
+                .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
+        return !isEarly
+                && answers.size() >= row.replicas().size()
+                && topology.nodes().values().stream()
+                        .noneMatch(node -> !node.isRunning() && detector.mayBeStarting(node));
+    }
+
+    /**
+     * Gives an unverified journal to the nodes with the longest logs. A shorter one may lack acknowledged messages, so its disk
+     * is no evidence until it has caught up.
+     */
+    static JournalRow settled(JournalRow row, List<ReportedLog> answers) {
+        ReportedLog longest = Collections.max(answers, BY_LENGTH);
+        List<Member> members = new ArrayList<>();
+        for (ReportedLog answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
+            members.add(
+                    answer.log().end() > 0 && BY_LENGTH.compare(answer, longest) == 0
+                            ? answer.from().withoutIncarnation()
+                            : answer.from().withoutDisk());
+        }
+        List<Integer> chosen = Stream.concat(members.stream().map(Member::node), row.replicas().stream())
+                .distinct()
+                .limit(JournalRow.COPIES)
+                .toList();
+
+        if (members.size() < JournalRow.MIN_COPIES) {
+            members.add(Member.placeholder(chosen.get(1)));
+        }
+        return row.withReplicas(row.replicas().stream().filter(chosen::contains).toList(), JournalRow.NOBODY)
+                .withInSync(members.stream().limit(JournalRow.COPIES).toList());
+    }
+}
