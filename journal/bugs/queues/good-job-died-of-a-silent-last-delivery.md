@@ -40,7 +40,7 @@ A good job now needs four such coincidences in a row, each with an isolated work
 | Let the count of deliveries pass the limit | **Chosen.** It is stored already, every release reads it as a limit that was lowered, and workers and dead letters see the true number |
 | Spare deliveries after crashes and expired locks too | Not done. Those are failures of a worker, which the limit is there to count, and each costs a process or a whole lock |
 
-An idle worker that crashes or stops polling at that instant, and a limit of 1, still kill. `idleWorkerThatCrashes…` is expected to fail.
+An idle worker that crashes or stops polling at that instant, and a limit of 1, still kill. Such a job is now [parked](a-limit-dropped-an-unseen-job.md) where it used to be dropped.
 
 **Cost.** A job that closes each of its workers comes three times more than its limit. One round of messages to the other leaders for each such delivery, and that worker fetches nothing ahead meanwhile. A job that is released until its last delivery, and then ends in silence, comes once more than its limit.
 Three kinds of message, from cluster version 2.

@@ -1,5 +1,8 @@
 package quire.kafka;
 
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.TopicPartition;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
@@ -14,6 +17,7 @@ import quire.model.codec.ByteWriter;
 /**
  * Carries a whole {@link QueueStatus} in DescribeShareGroupOffsets, which has fields only for the start and the lag. A request asks for
  * it with a tagged field on a group, and gets the same tag on each partition, and on the group with its full name. Other clients neither send nor get it.
+ * The same tag on AlterShareGroupOffsets makes that a redrive of parked messages.
  */
 public final class QueueDetails {
     /** Kafka numbers its tags from 0. */
@@ -51,6 +55,26 @@ public final class QueueDetails {
     public static Optional<String> fullNameIn(
             DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup group) {
         return dataIn(group).map(data -> new String(data, UTF_8));
+    }
+
+    /**
+     * Asks for a partition's parked messages to be redriven, but for so many. Its offset is negative, so that a node which doesn't know
+     * the tag refuses the request, and resets nothing.
+     */
+    public static AlterShareGroupOffsetsRequestData redrive(String group, TopicPartition partition, long kept) {
+        var topic = new AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic()
+                .setTopicName(partition.topic())
+                .setPartitions(List.of(new AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setStartOffset(-1 - kept)));
+        var request = new AlterShareGroupOffsetsRequestData().setGroupId(group);
+        request.topics().add(topic);
+        request.unknownTaggedFields().add(new RawTaggedField(TAG, new byte[0]));
+        return request;
+    }
+
+    public static boolean isRedrive(AlterShareGroupOffsetsRequestData request) {
+        return dataIn(request).isPresent();
     }
 
     private static Optional<byte[]> dataIn(Message part) {

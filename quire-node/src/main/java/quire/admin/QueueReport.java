@@ -24,6 +24,7 @@ public record QueueReport(
             long dead,
             long dropped,
             long expired,
+            long parked,
             long oldestSeconds) {
         public static Counts of(List<QueueStatus> queues) {
             ToLongFunction<ToLongFunction<QueueStatus>> sum =
@@ -43,6 +44,7 @@ public record QueueReport(
                     totals.deadLettered(),
                     totals.dropped(),
                     totals.expired(),
+ sum.applyAsLong(QueueStatus::parked),
                     oldestSeconds);
         }
     }

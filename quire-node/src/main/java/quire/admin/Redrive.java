@@ -1,5 +1,7 @@
 package quire.admin;
 
+import quire.kafka.QueueDetails;
+import org.apache.kafka.common.requests.AlterShareGroupOffsetsRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +59,7 @@ public final class Redrive {
     private static final int MAX_STEP_ORIGINS = 12;
 
     /**
+     * @param deadLetterTopic empty if the group has none, and the messages were parked
      * @param aborted passed over, since their transactions were aborted
      * @param awaitedTopics those whose letters are kept until the group has queues there
      * @param abandonedTopics more such topics than can be remembered. Their letters are passed over.
@@ -116,10 +119,7 @@ public final class Redrive {
         QueueReport report = QueueReport.fetch(admin, clients, group);
         String topic = deadLetterTopic(admin, group);
         if (topic.isEmpty()) {
-            throw new ApiException(
-                    ApiException.CONFLICT,
-                    "group " + group + " has no dead-letter topic; its setting " + QueueSettings.DEAD_LETTER_TOPIC
-                            + " names one");
+            return reviveParked(report, admin, clients);
         }
         LetterOrigins origins;
         try (var calls = new GroupCalls(admin, clients)) {
@@ -159,6 +159,34 @@ public final class Redrive {
         }
         return new Result(
                 group, topic, redriven, others, aborted, awaitedTopics, abandonedTopics, isDryRun, isFinished);
+    }
+
+    /** They never left their partitions, so only this group gets them again. */
+    private Result reviveParked(QueueReport report, Admin admin, ClientFactory clients) throws InterruptedException {
+        if (report.total().parked() == 0) {
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "group " + group + " has no dead-letter topic, and no parked messages; its setting "
+                            + QueueSettings.DEAD_LETTER_TOPIC + " names such a topic");
+        }
+        try (var calls = new GroupCalls(admin, clients)) {
+            for (QueueReport.OfPartition queue : report.partitions()) {
+                long parked = queue.counts().parked();
+                long count = limits.isOverdue() ? 0 : Math.min(parked, most - redriven);
+                if (count > 0 && !isDryRun) {
+                    var partition = new TopicPartition(queue.topic(), queue.partition());
+                    calls.send(
+                            group,
+                            new AlterShareGroupOffsetsRequest.Builder(
+                                    QueueDetails.redrive(group, partition, parked - count)));
+                }
+                redriven += count;
+            }
+        } catch (KafkaException e) {
+            throw withProgress(Answers.causeOf(e));
+        }
+        boolean isFinished = redriven == report.total().parked();
+        return new Result(group, "", redriven, 0, 0, awaitedTopics, abandonedTopics, isDryRun, isFinished);
     }
 
     private @Nullable OffsetAndMetadata savedPlace(Admin admin, TopicPartition partition) throws InterruptedException {

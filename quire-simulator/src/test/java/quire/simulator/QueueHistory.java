@@ -44,6 +44,7 @@ final class QueueHistory {
         final List<Attempt> deadLetters = new ArrayList<>(0);
         boolean mayBeAccepted;
         boolean mayBeDead;
+        boolean mayBeRejected;
         long finishedAt = Long.MAX_VALUE;
         long releasedAt = Long.MAX_VALUE;
         long backsOffUntil;
@@ -59,6 +60,7 @@ final class QueueHistory {
     private final Map<Long, Job> jobs = new HashMap<>();
     private QueueStatus latest;
     private long checkedOffset;
+    private long rejections;
 
     /** All before it must be finished once the faults have ended. */
     private long goalOffset;
@@ -89,6 +91,10 @@ final class QueueHistory {
         return goalOffset == Long.MAX_VALUE;
     }
 
+    long latestParked() {
+        return latest.parked();
+    }
+
     boolean isConfigured() {
         return catalog().groups().of(group).values().equals(values);
     }
@@ -97,9 +103,9 @@ final class QueueHistory {
         return partition.cluster.consensus.committed().catalog();
     }
 
-    /** Dead letters wait for as long as their topic is missing or their tenant may store no more, and so does the queue's start. */
+    /** Dead letters wait for as long as their topic is missing or their tenant may store no more, and so does the queue's start. Parking waits for an upgrade. */
     boolean hasWork() {
-        boolean isHeldUp = Stream.of("doesn't exist", "quota", "suspended").anyMatch(latest.problem()::contains);
+        boolean isHeldUp = Stream.of("doesn't exist", "quota", "suspended", "finalised").anyMatch(latest.problem()::contains);
         return isChecked() && checkedOffset < goalOffset && (isUnderLoad() || !isHeldUp);
     }
 
@@ -180,6 +186,10 @@ final class QueueHistory {
         holding.isGivenUp |= type != Acknowledgement.Type.RENEW;
         job.mayBeAccepted |= type == Acknowledgement.Type.ACCEPT;
         job.mayBeDead |= type == Acknowledgement.Type.REJECT;
+        if (type == Acknowledgement.Type.REJECT && !job.mayBeRejected) {
+            job.mayBeRejected = true;
+            rejections++;
+        }
         return () -> {
             require(!wasOvertaken, holding.offset, "was acknowledged under a lock that another worker had taken over");
             switch (type) {
@@ -214,6 +224,7 @@ final class QueueHistory {
             return;
         }
         latest = status;
+        require(status.totals().dropped() <= rejections, checkedOffset, "or another was dropped without a rejection");
         for (; checkedOffset < status.startOffset() && isChecked(); checkedOffset++) {
             Job job = job(checkedOffset);
             boolean hasLetter =

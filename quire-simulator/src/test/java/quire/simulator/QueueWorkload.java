@@ -101,6 +101,10 @@ final class QueueWorkload implements Workload {
                     2000);
             return;
         }
+        if (queue.latestParked() > 0 && queue.isUnderLoad() && random.chance(0.3)) {
+            var redrive = new QueueOrder(queue.partition.id(), QueueOrder.Verb.REDRIVE, random.nextInt(3));
+            var _ = via.broker.service(QueueDesk.class).order(queue.group, 0, List.of(redrive));
+        }
         // The reset is also repeated long afterwards, as a message that was held up would be.
         boolean resets = !queue.isStarted || (queue.isUnderLoad() && random.chance(0.1));
         var order = new QueueOrder(queue.partition.id(), resets ? QueueOrder.Verb.RESET : QueueOrder.Verb.DESCRIBE, 0);

@@ -12,7 +12,8 @@ import quire.cli.support.AdminVerb;
         name = "redrive",
         description = {
             "Write a share group's dead letters to the partitions that they came from.",
-            "Every group that reads those topics gets them again. The consumer group GROUP-redrive remembers which have been written."
+            "Every group that reads those topics gets them again. The consumer group GROUP-redrive remembers which have been written.",
+            "A group without a dead-letter topic gets its parked messages again instead, and no other group does."
         },
         footer = "%nExample:%n  quire queue redrive acme.workers --dry-run")
 final class RedriveCommand extends AdminVerb {
@@ -36,6 +37,9 @@ final class RedriveCommand extends AdminVerb {
     }
 
     private String describe(Redrive.Result result) {
+        if (result.deadLetterTopic().isEmpty()) {
+            return "%s %d parked messages.".formatted(isDryRun ? "Would have redriven" : "Redrove", result.redriven());
+        }
         String text = "%s %d messages from %s, and passed over %d that aren't from this group's queues."
                 .formatted(
                         isDryRun ? "Would have redriven" : "Redrove",

@@ -23,6 +23,9 @@ import quire.spi.PieceView;
 
 /** Serves one queue on its leader: lends its messages to workers, and gets their acknowledgements into the journal. */
 final class ActiveQueue {
+    /** Parked bundles beyond this count as an unfinished message, or they could outgrow the tenant's room one message at a time. */
+    private static final int FREE_PARKING_BYTES = 1024;
+
     final LedQueues led;
     final Route route;
     final String group;
@@ -106,7 +109,7 @@ final class ActiveQueue {
 
     void addToLine(QueueWorker worker) {
         line.add(worker);
-        if (deliveries.needsSweeps() || deliveries.hasChanged()) {
+        if (deliveries.needsSweeps() || deliveries.hasChanged() || committed.hasParked()) {
             stir();
         }
     }
@@ -218,7 +221,7 @@ final class ActiveQueue {
             // Nothing tells it when another queue makes room.
             wakeIn(Ticks.MILLIS);
         }
-        return Math.max(unfinished == 0 ? 1 : 0, Math.min(deliveries.room(), spare));
+        return Math.max(unfinished == 0 && deliveries.parked().weight() <= FREE_PARKING_BYTES ? 1 : 0, Math.min(deliveries.room(), spare));
     }
 
     boolean isShortOfRoom() {
@@ -254,6 +257,12 @@ final class ActiveQueue {
         }
         if (led.node.isFinalised()) {
             deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
+        }
+        if (committed.hasParked()) {
+            deliveries.unparkIfLettersAreWanted();
+            if (hasWorkers()) {
+                deliveries.refillFromParked(room() / 2, led.nowMillis());
+            }
         }
         if (committed.hasDying()) {
             deadLetters = Objects.requireNonNullElseGet(deadLetters, () -> new DeadLetters(this));
@@ -329,8 +338,10 @@ final class ActiveQueue {
                         delayReader != null && deliveries.needsSweeps() ? delayReader.problem() : "",
                         bucket != null && bucket.isSilent() ? "its oldest messages wait for the bucket" : "",
                         room() == 0 && deliveries.usualReadyCount() == 0
-                                ? "new messages wait until some of its %d unfinished ones are done"
-                                        .formatted(deliveries.unfinishedCount())
+                                ? deliveries.unfinishedCount() == 0
+                                        ? "new messages wait until its parked ones are redriven or expire"
+                                        : "new messages wait until some of its %d unfinished ones are done"
+                                                .formatted(deliveries.unfinishedCount())
                                 : "",
                         deliveries.failures())
                 .filter(reason -> !reason.isEmpty())

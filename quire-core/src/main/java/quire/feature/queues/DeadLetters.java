@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -21,7 +23,8 @@ import quire.spi.PieceView;
 
 /**
  * Finishes one queue's dying messages. Each is committed as dying, copied to the dead-letter topic, and finished only once the copy
- * has committed. So a failover may write a dead letter twice, but can't lose one.
+ * has committed. So a failover may write a dead letter twice, but can't lose one. Without such a topic, only those that were rejected
+ * are dropped, and the others are {@linkplain quire.feature.queues.delivery.ParkedMessages parked}.
  */
 final class DeadLetters {
     private static final int MAX_READ_BYTES = 512 << 10;
@@ -50,7 +53,9 @@ final class DeadLetters {
 
     /** Why the last try failed, or empty. */
     String problem() {
-        return problem;
+        return problem.isEmpty() && !node.mayPark() && queue.deliveries.settings().deadLetterTopic().isEmpty()
+                ? "messages that have had their last delivery are parked only once the upgrade is finalised"
+                : problem;
     }
 
     void buryIfDue(PieceView piece) {
@@ -73,7 +78,9 @@ final class DeadLetters {
         if (!due.isEmpty()) {
             isBurying = true;
             if (drops) {
-                var _ = drop(due).whenComplete((_, failure) -> finish(due, failure, Ticks.MILLIS));
+                parkOrRevive(due);
+                long restMillis = node.mayPark() ? Ticks.MILLIS : FAILURE_REST_MILLIS;
+                var _ = dropRejected(due).whenComplete((_, failure) -> finish(due, failure, restMillis));
             } else {
                 (node.isInBucket(piece, due.getFirst().from()) ? node.bucketReads : node.burials)
                         .add(queue.tenant, () -> copy(due).whenComplete((_, failure) -> finish(due, failure, 0)));
@@ -89,27 +96,36 @@ final class DeadLetters {
                 .toList();
     }
 
+    /** A message may have had its last delivery under other settings, or under a release that had a limit by default. */
+    private void parkOrRevive(List<Range> dying) {
+        int limit = queue.deliveries.settings().maxDeliveries();
+        Map<Boolean, List<Range>> byWhetherPastLimit = dying.stream()
+                .filter(range -> range.fate() == Fate.EXHAUSTED)
+                .collect(Collectors.partitioningBy(range -> range.deliveries() >= limit));
+        byWhetherPastLimit
+                .getOrDefault(false, List.of())
+                .forEach(range -> queue.deliveries.revive(range, queue.led.nowMillis()));
+        if (node.mayPark()) {
+            queue.deliveries.park(byWhetherPastLimit.getOrDefault(true, List.of()));
+        }
+    }
+
     /** This node may not have heard of a dead-letter topic that was just set. */
-    private CompletableFuture<?> drop(List<Range> dying) {
+    private CompletableFuture<?> dropRejected(List<Range> dying) {
+        List<Range> rejected =
+                dying.stream().filter(range -> range.fate() == Fate.REJECTED).toList();
+        if (rejected.isEmpty()) {
+            return completedFuture(null);
+        }
         return node.context.barrier().sync().thenAccept(isCurrent -> {
             if (!isCurrent) {
                 throw new StepFailedException("no controller has confirmed that the group has no dead-letter topic");
             }
             if (queue.refresh() != null
                     && queue.deliveries.settings().deadLetterTopic().isEmpty()) {
-                dying.forEach(this::dropIfAsked);
+                node.counters.dropped.add(bury(rejected, Long.MAX_VALUE, Fate.DROPPED));
             }
         });
-    }
-
-    /** A message may have had its last delivery under other settings, or under a release that had a limit by default. */
-    private void dropIfAsked(Range range) {
-        if (range.fate() == Fate.EXHAUSTED
-                && range.deliveries() < queue.deliveries.settings().maxDeliveries()) {
-            queue.deliveries.revive(range, queue.led.nowMillis());
-        } else {
-            node.counters.dropped.add(messages.bury(range.from(), range.to(), Fate.DROPPED));
-        }
     }
 
     /** Null unless the group has a dead-letter topic that can take this queue's letters. */

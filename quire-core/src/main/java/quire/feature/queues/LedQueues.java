@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -41,6 +42,9 @@ final class LedQueues {
     private ControlLog log;
     private JournalRow row;
     private boolean isSettlingSoon;
+
+    /** Of the groups' settings, when it last looked for parked messages that have been given a dead-letter topic. */
+    private long parkedSettingsVersion = -1;
 
     LedQueues(QueueNode node, JournalContext journal, ControlLog log) {
         this.node = node;
@@ -204,6 +208,11 @@ final class LedQueues {
             ids.forEach(pieceId -> node.localMoves.onSealed(this, PieceIds.partitionOf(pieceId)));
         } else if (payload instanceof Payload.ContinuePieces(var handoffs)) {
             handoffs.forEach(handoff -> node.localMoves.onContinued(this, handoff.route()));
+            if (handoffs.stream()
+                    .flatMap(handoff -> committed().of(handoff.route().pieceId()).stream())
+                    .anyMatch(QueueState::hasParked)) {
+                parkedSettingsVersion = -1;
+            }
         }
         if (byPiece.isEmpty()) {
             return;
@@ -229,7 +238,11 @@ final class LedQueues {
         long nowMillis = nowMillis();
         drains.tick(nowMillis);
         if (log.isOpen()) {
-            committed().piecesWithDying().forEach(this::resumeBurials);
+            committed().piecesWithDying().forEach(pieceId -> activateIf(pieceId, QueueState::hasDying));
+            if (parkedSettingsVersion != node.catalog().groups().version()) {
+                parkedSettingsVersion = node.catalog().groups().version();
+                committed().piecesWithParked().forEach(this::resumeBurialsOfParked);
+            }
         }
         while (!byDeadline.isEmpty() && byDeadline.getFirst().deadlineMillis <= nowMillis) {
             ActiveQueue due = byDeadline.removeFirst();
@@ -238,12 +251,21 @@ final class LedQueues {
         }
     }
 
-    /** After a failover or a move, dead letters are owed whether or not any worker comes. */
-    private void resumeBurials(long pieceId) {
+    private void resumeBurialsOfParked(long pieceId) {
+        activateIf(
+                pieceId,
+                state -> state.hasParked()
+                        && !settingsOf(state.group()).deadLetterTopic().isEmpty());
+    }
+
+    /** Dead letters are owed whether or not any worker comes. */
+    private void activateIf(long pieceId, Predicate<QueueState> owesLetters) {
         if (node.catalog().routeOf(PieceIds.partitionOf(pieceId)) instanceof Route route
                 && route.pieceId() == pieceId
                 && serves(route)) {
-            committed().of(pieceId).stream().filter(QueueState::hasDying).forEach(state -> activate(route, state));
+            committed().of(pieceId).stream()
+                    .filter(owesLetters)
+                    .forEach(state -> activate(route, state).refresh());
         }
     }
 

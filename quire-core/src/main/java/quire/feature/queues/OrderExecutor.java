@@ -50,6 +50,7 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
             case START_AT_TIME -> startAtTime(topic, route, order.argument());
             case RESET -> start(route, order.argument(), true);
             case ENROL -> enrol(route, (int) order.argument());
+            case REDRIVE -> redrive(route, order.argument());
             case DROP -> append(route, () -> List.of(new QueueEntry.DropQueue(route.pieceId(), group, ticket)));
         };
     }
@@ -61,22 +62,38 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
             return QueueStatus.bare(route.partitionId(), QueueResult.NO_QUEUE);
         }
         ActiveQueue active = led.find(route.pieceId(), group);
+        if (active != null) {
+            active.refresh();
+        }
         Deliveries queue = active == null
-                ? new Deliveries(state.row(), QueueSettings.DEFAULTS, led.nowMillis())
+                ? new Deliveries(state.row(), led.settingsOf(group), led.nowMillis())
                 : active.deliveries;
         queue.expireBefore(piece.firstRetainedOffset());
         return new QueueStatus(
                 route.partitionId(),
                 QueueResult.OK,
                 queue.startOffset(),
-                queue.readyCount() + piece.piece().gaps().countOutside(queue.nextOffset(), piece.nextOffset()),
+                queue.readyCount() + queue.parked().revivedCount(queue.settings()) + piece.piece().gaps().countOutside(queue.nextOffset(), piece.nextOffset()),
                 queue.lockedCount(),
                 queue.waitingCount() + queue.delays().count(),
                 queue.dying().count(),
                 state.totals(),
                 0,
                 active == null ? queue.failures() : active.problem(),
-                0);
+                0,
+                queue.parked().count(queue.settings()));
+    }
+
+    private CompletableFuture<QueueStatus> redrive(Route route, long kept) {
+        if (!(led.committed().find(route.pieceId(), group) instanceof QueueState state)) {
+            return completedFuture(QueueStatus.bare(route.partitionId(), QueueResult.NO_QUEUE));
+        }
+        ActiveQueue queue = led.activate(route, state);
+        queue.refresh();
+        queue.deliveries.parked().redriveAllBut(kept, queue.deliveries.settings());
+        CompletableFuture<QueueResult> saved = new WatchedFuture<>();
+        queue.writer.awaitCommit(saved);
+        return saved.thenApply(result -> QueueStatus.bare(route.partitionId(), result));
     }
 
     private CompletableFuture<QueueStatus> withAge(Topic topic, Route route, QueueStatus status) {

@@ -13,6 +13,10 @@ public final class OverdueLetters {
         if (node.part(journal, JournalQueues.class) instanceof JournalQueues part
                 && part.led() instanceof LedQueues led) {
             for (QueueState queue : led.committed().of(pieceId)) {
+                if (!led.node.mayPark()
+                        && led.settingsOf(queue.group()).deadLetterTopic().isEmpty()) {
+                    continue;
+                }
                 allowed = Math.min(allowed, queue.firstDyingOffset());
                 if (led.find(pieceId, queue.group()) instanceof ActiveQueue active && active.refresh() != null) {
                     allowed = Math.min(allowed, active.deliveries.dying().firstOffset());

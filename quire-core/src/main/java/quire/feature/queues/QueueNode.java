@@ -44,6 +44,11 @@ final class QueueNode {
         return context.cluster().versions().allows(2);
     }
 
+    /** Whether every node knows parked bundles. Until then their messages stay dying. */
+    boolean mayPark() {
+        return context.cluster().versions().allows(3);
+    }
+
     /** Of the queues in all its replicas. */
     long weight() {
         return context.parts(JournalQueues.class).stream()

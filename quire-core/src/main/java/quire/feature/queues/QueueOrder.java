@@ -21,7 +21,10 @@ public record QueueOrder(long partitionId, QueueOrder.Verb verb, long argument) 
         RESET(4),
         DROP(5),
         /** In a topic's first partition, with its count of partitions. See {@link QueueStarts}. Only from cluster version 2 on. */
-        ENROL(6);
+        ENROL(6),
+
+        /** Revives its parked messages, but for as many as the argument says. Only from cluster version 3 on. */
+        REDRIVE(7);
 
         private final int code;
 

@@ -15,6 +15,7 @@ import quire.model.codec.Since;
  * @param oldestTimestamp that of the batch with the oldest unfinished message, or 0
  * @param problem why it is held up, or empty
  * @param enrolledPartitions the count that is on record, in answer to an enrolment
+ * @param parked have had their last delivery, and wait for a redrive. They don't count as unfinished.
  */
 public record QueueStatus(
         long partitionId,
@@ -27,13 +28,13 @@ public record QueueStatus(
         Totals totals,
         long oldestTimestamp,
         String problem,
-        @Since(2) int enrolledPartitions) {
+        @Since(2) int enrolledPartitions, @Since(3) long parked) {
     public static QueueStatus bare(long partitionId, QueueResult result) {
-        return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0);
+        return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0, 0);
     }
 
     public static QueueStatus enrolled(long partitionId, int partitions) {
-        return new QueueStatus(partitionId, QueueResult.OK, 0, 0, 0, 0, 0, Totals.NONE, 0, "", partitions);
+        return new QueueStatus(partitionId, QueueResult.OK, 0, 0, 0, 0, 0, Totals.NONE, 0, "", partitions, 0);
     }
 
     public long unfinished() {
@@ -52,7 +53,7 @@ public record QueueStatus(
                 totals,
                 timestamp,
                 problem,
-                enrolledPartitions);
+                enrolledPartitions, parked);
     }
 
     public void write(ByteWriter out) {
@@ -66,7 +67,7 @@ public record QueueStatus(
                 .struct(totals, Totals::write)
                 .int64(oldestTimestamp)
                 .string(problem)
-                .int32(enrolledPartitions);
+                .int32(enrolledPartitions).int64(parked);
     }
 
     public static QueueStatus read(ByteReader in) {
@@ -81,6 +82,6 @@ public record QueueStatus(
                 in.struct(Totals::read),
                 in.int64(),
                 in.string(),
-                in.int32());
+                in.int32(), in.int64());
     }
 }

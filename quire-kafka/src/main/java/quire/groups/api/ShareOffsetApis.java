@@ -98,6 +98,9 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
 
     private CompletableFuture<AlterShareGroupOffsetsResponseData> alter(
             RequestContext context, AlterShareGroupOffsetsRequestData request) {
+        if (QueueDetails.isRedrive(request)) {
+            return redrive(context, request);
+        }
         if (request.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .anyMatch(each -> each.partitionIndex() < 0 || each.startOffset() < 0)) {
@@ -108,6 +111,35 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
             turn.admission().resetQueues(request);
             return turn.queues(broker).alterOffsets(request);
         });
+    }
+
+    /** See {@link QueueDetails#redrive}. The group's workers may be running, so its coordinator has no part in it. */
+    private CompletableFuture<AlterShareGroupOffsetsResponseData> redrive(
+            RequestContext context, AlterShareGroupOffsetsRequestData request) {
+        var named = request.topics().size() == 1 ? request.topics().iterator().next() : null;
+        if (named == null
+                || named.partitions().size() != 1
+                || named.partitions().getFirst().startOffset() >= 0
+                || !broker.cluster().versions().allows(3)) {
+            throw Errors.INVALID_REQUEST.exception("A redrive is of one partition, and needs cluster version 3.");
+        }
+        var partition = named.partitions().getFirst();
+        if (!(context.caller().see(broker.cluster().catalog().topic(named.topicName())) instanceof Topic topic)
+                || partition.partitionIndex() < 0
+                || partition.partitionIndex() >= topic.partitionCount()) {
+            throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+        }
+        var order = new QueueOrder(
+                topic.partitionId(partition.partitionIndex()), QueueOrder.Verb.REDRIVE, -1 - partition.startOffset());
+        return broker.service(QueueDesk.class)
+                .order(request.groupId(), 0, List.of(order))
+                .thenApplyAsync(
+                        statuses -> switch (Objects.requireNonNull(statuses.get(order.partitionId()))
+                                .result()) {
+                            case OK, NO_QUEUE -> new AlterShareGroupOffsetsResponseData();
+                            default -> throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+                        },
+                        context.executor());
     }
 
     private CompletableFuture<DeleteShareGroupOffsetsResponseData> delete(

@@ -53,6 +53,7 @@ public record Inventory(
             long delayed,
             long dying,
             long dead,
+            long parked,
             List<String> topics,
             boolean hasHiddenTopics)
             implements Row {}

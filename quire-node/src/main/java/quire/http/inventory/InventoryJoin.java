@@ -138,6 +138,7 @@ final class InventoryJoin {
                 counts.delayed(),
                 counts.dying(),
                 counts.dead(),
+counts.parked(),
                 List.copyOf(topics),
                 visible.size()
                         < queuesByGroup.getOrDefault(group.name(), Map.of()).size());

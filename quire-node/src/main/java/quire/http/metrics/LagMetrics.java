@@ -66,6 +66,13 @@ final class LagMetrics {
                         "Ready for a worker, for the 20 share groups with the most.",
                         "group",
                         row.name()));
+        largest(all.queues(), Inventory.QueueRow::parked)
+                .forEach(row -> out.gauge(
+                        "quire.queue.parked.messages",
+                        row.parked(),
+                        "Kept for a redrive after their last delivery, for the 20 share groups with the most.",
+                        "group",
+                        row.name()));
         largest(all.tenants(tenants), Inventory.TenantRow::bytes)
                 .forEach(row -> out.gauge(
                         "quire.tenant.stored.bytes",

@@ -118,7 +118,7 @@ public final class Metrics {
         out.counter(
                 "quire.queue.dropped.messages",
                 queues.dropped.sum(),
-                "Those that died in groups without such a topic.");
+                "Those that were rejected in groups without such a topic.");
         out.counter(
                 "quire.queue.dead.letter.failures",
                 queues.deadLetterFailures.sum(),

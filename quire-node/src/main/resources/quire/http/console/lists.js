@@ -37,7 +37,7 @@ const KINDS = {
   queues: {
     sort: '-waiting',
     columns: [named('queue'), reads, numeric('Workers', 'workers'), numeric('Waiting', 'waiting'), numeric('In flight', 'inFlight'),
-      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Dead', 'dead')],
+      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead', 'dead')],
     advice: () => 'A queue appears once a worker joins a share group.',
   },
 };

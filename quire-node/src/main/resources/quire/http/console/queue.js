@@ -11,15 +11,17 @@ const age = seconds => seconds < 0 ? '–' : duration(seconds);
 const COLUMNS = [
   { title: 'Topic', cell: row => box('line', linkTo('topic', row.topic), row.problem && badge(`held up: ${row.problem}`, 'bad')) },
   numeric('Partition', 'partition'), numeric('Waiting', 'waiting'), numeric('In flight', 'inFlight'), numeric('Delayed', 'delayed'),
-  numeric('Dying', 'dying'), numeric('Dead', 'dead'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
+  numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead', 'dead'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
   numeric('Oldest', 'oldestSeconds', age),
 ];
 
 function askToRedrive({ name, deadLetterTopic }) {
   const most = element('input', { name: 'count', type: 'number', min: 1, placeholder: 'All' });
   askToChange({
-    title: `Redrive the dead letters of ${name}`,
-    explanation: `Those in ${deadLetterTopic} that haven't been redriven go back to their partitions. Every group that reads those gets them again.`,
+    title: `Redrive the ${deadLetterTopic ? 'dead letters' : 'parked messages'} of ${name}`,
+    explanation: deadLetterTopic
+      ? `Those in ${deadLetterTopic} that haven't been redriven go back to their partitions. Every group that reads those gets them again.`
+      : 'This group gets them again, with their deliveries counted afresh. No other group does.',
     fields: labelled('At most', most),
     verb: 'Redrive',
     async act(isDryRun) {
@@ -41,13 +43,14 @@ function describe(queue, mayChange) {
   if (hasHiddenTopics && !list.total) {
     return empty('Its figures are hidden', 'This login may not describe the topics that it reads.');
   }
+  const redrive = mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' });
   return [
     hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
     figures({ Waiting: count(total.waiting), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
       'Dead so far': count(total.dead), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
-    deadLetterTopic === '' && faint('It has no dead-letter topic, so rejected messages are dropped. Those that fail keep coming, unless it has a limit on deliveries.'),
-    deadLetterTopic && box('line', mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' }),
-      faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),
+    deadLetterTopic === '' && faint('It has no dead-letter topic, so rejected messages are dropped. Those that fail keep coming, or are parked once they reach its limit on deliveries.'),
+    deadLetterTopic === '' && total.parked > 0 && box('line', redrive, faint(`Parked: ${counted(total.parked, 'message')}.`)),
+    deadLetterTopic && box('line', redrive, faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),
     list.total
       ? pagedTable(COLUMNS, { ...list, rows: list.rows.map(row => ({ ...row, ...row.counts })) })
       : empty('No partitions', 'Its workers have not subscribed to a topic yet.'),

@@ -171,9 +171,5 @@ class DyingMessagesTest extends QueueStory {
         cluster.runFor(ofSeconds(1));
     }
 
-    private void retainBriefly() {
-        cluster.administer(
-                new AdminCommand.ConfigureTopic(jobs.topic().number(), Map.of(Topic.RETENTION_MS, "100"), List.of()));
-        cluster.runFor(ofSeconds(10));
-    }
+
 }

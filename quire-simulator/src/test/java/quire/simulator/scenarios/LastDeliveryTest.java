@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.feature.queues.QueueStatus;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,7 +74,7 @@ class LastDeliveryTest extends QueueStory {
 
         reconnect();
 
-        assertThat(dropped()).isOne();
+        assertThat(parked()).isOne();
     }
 
     @Test
@@ -85,7 +86,7 @@ class LastDeliveryTest extends QueueStory {
         otherDesk.leave(otherSession);
         reconnect();
 
-        assertThat(dropped()).isZero();
+        assertThat(parked()).isZero();
         assertThat(take(worker, 9)).containsExactly("0#2");
     }
 
@@ -124,7 +125,7 @@ class LastDeliveryTest extends QueueStory {
                 .containsExactly("0#2");
         reconnect();
 
-        assertThat(dropped()).isZero();
+        assertThat(parked()).isZero();
     }
 
     @Test
@@ -145,7 +146,7 @@ class LastDeliveryTest extends QueueStory {
 
         closeAndReconnect();
 
-        assertThat(dropped()).isZero();
+        assertThat(parked()).isZero();
         assertThat(take(worker, 9)).containsExactly("0#3");
     }
 
@@ -158,7 +159,7 @@ class LastDeliveryTest extends QueueStory {
 
         closeAndReconnect();
 
-        assertThat(dropped()).isOne();
+        assertThat(parked()).isOne();
     }
 
     @Test
@@ -171,7 +172,7 @@ class LastDeliveryTest extends QueueStory {
         say(0, 1, Acknowledgement.Type.RELEASE);
         cluster.runFor(ofSeconds(2));
 
-        assertThat(dropped()).isOne();
+        assertThat(parked()).isOne();
     }
 
     @Test
@@ -183,20 +184,19 @@ class LastDeliveryTest extends QueueStory {
 
         closeAndReconnect();
 
-        assertThat(dropped()).isOne();
+        assertThat(parked()).isOne();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It sends just what a worker does that the message has ended",
-            withExceptions = AssertionError.class)
     void idleWorkerThatCrashesAsALastDeliveryArrivesKillsNothing() {
         reconnect();
         take(worker, 9);
 
         reconnect();
 
-        assertThat(dropped()).isZero();
+        assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).totals().dropped()).isZero();
+        order("g", 0, QueueOrder.Verb.REDRIVE);
+        assertThat(takeWaiting(worker, ofSeconds(1))).containsExactly("0#1");
     }
 
     private void closeAndReconnect() {
@@ -210,8 +210,10 @@ class LastDeliveryTest extends QueueStory {
         cluster.runFor(ofSeconds(2));
     }
 
-    private long dropped() {
-        return order("g", 0, QueueOrder.Verb.DESCRIBE).totals().dropped();
+    private long parked() {
+        QueueStatus status = order("g", 0, QueueOrder.Verb.DESCRIBE);
+        assertThat(status.totals().dropped()).isZero();
+        return status.parked();
     }
 
     private Claim claimElsewhere(boolean mayWait) {

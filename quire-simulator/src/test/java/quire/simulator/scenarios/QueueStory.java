@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.model.metadata.Topic;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +110,16 @@ abstract class QueueStory {
     QueueStatus order(String group, long ticket, QueueOrder.Verb verb) {
         return requireNonNull(cluster.await(desk().order(group, ticket, List.of(new QueueOrder(jobs.id(), verb, 0))))
                 .get(jobs.id()));
+    }
+
+    QueueStatus describe() {
+        return order("g", 0, QueueOrder.Verb.DESCRIBE);
+    }
+
+    void retainBriefly() {
+        cluster.administer(
+                new AdminCommand.ConfigureTopic(jobs.topic().number(), Map.of(Topic.RETENTION_MS, "100"), List.of()));
+        cluster.runFor(Duration.ofSeconds(10));
     }
 
     Claim.Grant claim(QueueWorker by, int most) {

@@ -1,5 +1,7 @@
 package quire.feature.queues.delivery;
 
+import quire.feature.queues.state.OffsetMap;
+import java.util.function.BiFunction;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
@@ -27,8 +29,10 @@ final class BundleLine {
 
     final Bundles bundles = new Bundles();
     private final PendingChanges changes;
+    private final BiFunction<Long, List<Range>, Bundle> bundler;
 
-    BundleLine(PendingChanges changes) {
+    BundleLine(PendingChanges changes, BiFunction<Long, List<Range>, Bundle> bundler) {
+        this.bundler = bundler;
         this.changes = changes;
     }
 
@@ -66,13 +70,34 @@ final class BundleLine {
         List<Range> joined = new ArrayList<>(held);
         joined.addAll(takeFirst(more, Bundle.MAX_MESSAGES - Range.countOf(held)));
         joined.sort(Comparator.comparingLong(Range::from));
-        put(Bundle.of(number, joined));
+        put(bundler.apply(number, joined));
     }
 
     /** Up to so many of a bundle's first messages. They have no due time any more. */
     List<Range> takeFrom(Bundle bundle, long most) {
         List<Range> taken = takeFirst(new ArrayDeque<>(bundle.ranges()), most);
         put(bundle.within(taken.getLast().to(), Long.MAX_VALUE));
+        return readmit(taken);
+    }
+
+    /** Those of a bundle's messages that lie at the wanted offsets. */
+    List<Range> takeFrom(Bundle bundle, List<Range> wanted) {
+        var held = new OffsetMap<Range>();
+        bundle.ranges().forEach(range -> held.add(range.from(), range.to(), range));
+        List<Range> taken = rangesOf(wanted.stream()
+                .flatMap(range -> held.remove(range.from(), range.to()).stream())
+                .toList());
+        if (!taken.isEmpty()) {
+            put(held.isEmpty() ? bundle.emptied() : bundler.apply(bundle.number(), rangesOf(held.runs())));
+        }
+        return readmit(taken);
+    }
+
+    private static List<Range> rangesOf(List<OffsetMap.Run<Range>> runs) {
+        return runs.stream().map(run -> run.value().between(run.from(), run.to())).toList();
+    }
+
+    private List<Range> readmit(List<Range> taken) {
         for (Range range : taken) {
             changes.add(new Range(range.from(), range.to(), Fate.ADMITTED, 0, 0));
             changes.add(new Range(range.from(), range.to(), range.fate(), range.deliveries(), 0));
@@ -95,7 +120,7 @@ final class BundleLine {
         return taken;
     }
 
-    private void put(Bundle bundle) {
+    void put(Bundle bundle) {
         bundles.put(bundle);
         changes.add(bundle);
     }

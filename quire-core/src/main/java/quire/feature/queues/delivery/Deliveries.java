@@ -1,5 +1,6 @@
 package quire.feature.queues.delivery;
 
+import quire.feature.queues.state.Bundle;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -19,7 +20,7 @@ import quire.model.OffsetGaps;
  *
  * <pre>
  *   new ──▶ ready ──▶ locked ──▶ accepted
- *             ▲        │  └────▶ dying ──▶ dead-lettered or dropped
+ *             ▲        │  └────▶ dying ──▶ dead-lettered, dropped or {@linkplain ParkedMessages parked}
  *             └─ waiting ◀─┘
  * </pre>
  *
@@ -39,6 +40,8 @@ public final class Deliveries {
     private final FailingMessages failing;
     private final Locks locked = new Locks();
     private final DyingMessages dying;
+    private final ParkedMessages parked;
+    private final LapsedLocks lapsed = new LapsedLocks();
     private QueueSettings settings;
     private long nextOffset;
     private Delays delays;
@@ -48,11 +51,14 @@ public final class Deliveries {
         this.changes = new PendingChanges(row);
         this.failing = new FailingMessages(changes, nowMillis);
         this.dying = new DyingMessages(changes);
+        this.parked = new ParkedMessages(changes);
         this.settings = settings;
         this.nextOffset = row.nextOffset();
         this.delays = row.delays();
         row.unfinished().forEach(range -> place(range, true, nowMillis));
-        row.bundles().forEach(bundle -> (bundle.isDying() ? dying.line : failing.line).bundles.put(bundle));
+        for (Bundle bundle : row.bundles()) {
+            (bundle.isParked() ? parked.line : bundle.isDying() ? dying.line : failing.line).bundles.put(bundle);
+        }
         failing.resumeTurns(row.unfinished());
     }
 
@@ -81,6 +87,7 @@ public final class Deliveries {
                         suspects.firstOffset(),
                         failing.firstOffset(),
                         locked.firstOffset(),
+                        parked.firstRevivedOffset(settings),
                         dying.firstOffset())
                 .reduce(start, Math::min);
     }
@@ -92,6 +99,10 @@ public final class Deliveries {
 
     public DyingMessages dying() {
         return dying;
+    }
+
+    public ParkedMessages parked() {
+        return parked;
     }
 
     public long readyCount() {
@@ -111,7 +122,7 @@ public final class Deliveries {
         return locked.count();
     }
 
-    /** Without those that stretches stand for. */
+    /** Without those that stretches stand for, or parked bundles. */
     public long unfinishedCount() {
         return usual.count() + suspects.count() + failing.count() + locked.count() + dying.count();
     }
@@ -119,7 +130,7 @@ public final class Deliveries {
     /** See {@link QueueState#weightOf}. */
     public long weight(String group) {
         long loose = unfinishedCount() - failing.line.bundles.count() - dying.line.bundles.count();
-        return QueueState.weightOf(group, loose, delays, failing.line.bundles.weight() + dying.line.bundles.weight());
+        return QueueState.weightOf(group, loose, delays, failing.line.bundles.weight() + dying.line.bundles.weight()) + parked.weight();
     }
 
     /** Puts the messages that keep failing into bundles, if they are many. */
@@ -225,6 +236,7 @@ public final class Deliveries {
      * @param acknowledgements in order, and without overlaps
      */
     public boolean acknowledge(Object worker, List<Acknowledgement> acknowledgements, long nowMillis) {
+        lapsed.removeAllOf(worker);
         for (Acknowledgement each : acknowledgements) {
             if (!locked.areAllHeldBy(worker, each.from(), each.to())) {
                 return false;
@@ -256,7 +268,13 @@ public final class Deliveries {
     }
 
     private void retry(OffsetMap.Run<Lock> run, Failure failure, long nowMillis) {
-        change(failure.outcomeOf(run, settings, nowMillis), failure.isSilent(), nowMillis);
+        Range outcome = failure.outcomeOf(run, settings, nowMillis);
+        change(outcome, failure.isSilent(), nowMillis);
+        if (failure == Failure.EXPIRED
+                && outcome.fate() == Fate.EXHAUSTED
+                && Failure.hasSpareAfter(outcome.deliveries(), settings)) {
+            lapsed.add(run);
+        }
     }
 
     /** The part of a lease from an offset on didn't get into its reply, so it hasn't been delivered. */
@@ -311,6 +329,11 @@ public final class Deliveries {
                 undo(run);
             }
         }
+        List<Range> unanswered = lapsed.removeAllOf(worker);
+        if (hasClosed && !unanswered.isEmpty() && settings.deadLetterTopic().isEmpty()) {
+            unanswered.forEach(range -> revive(range, nowMillis));
+            parked.take(unanswered).forEach(range -> makeReady(range, nowMillis));
+        }
     }
 
     /** This leader has no say any more, so what is locked and not yet sent must never be. */
@@ -362,12 +385,43 @@ public final class Deliveries {
             failing.line.bundles.removeBefore(startOffset);
             dying.line.bundles.removeBefore(startOffset);
         }
+        parked.line.bundles.removeBefore(startOffset);
     }
 
-    /** Makes dying messages ready again. */
+    /** Makes dying messages ready again, unless they were rejected. */
     public void revive(Range range, long nowMillis) {
         for (Range part : dying.remove(range.from(), range.to())) {
-            change(new Range(part.from(), part.to(), Fate.AVAILABLE, part.deliveries(), 0), false, nowMillis);
+            if (part.fate() == Fate.EXHAUSTED) {
+                makeReady(part, nowMillis);
+            } else {
+                dying.add(part);
+            }
+        }
+    }
+
+    private void makeReady(Range range, long nowMillis) {
+        change(new Range(range.from(), range.to(), Fate.AVAILABLE, range.deliveries(), 0), false, nowMillis);
+    }
+
+    /** @param exhausted dying messages */
+    public void park(List<Range> exhausted) {
+        parked.addAll(exhausted.stream()
+                .flatMap(range -> dying.remove(range.from(), range.to()).stream())
+                .toList());
+    }
+
+    /** Parked messages await their letters once the group has a topic for those. */
+    public void unparkIfLettersAreWanted() {
+        if (!settings.deadLetterTopic().isEmpty()) {
+            parked.handOverTo(dying, settings);
+        }
+    }
+
+    /** Makes revived messages ready, if few others are: as many as there is room for, or else a few. */
+    public void refillFromParked(long room, long nowMillis) {
+        long most = Math.max(room, room() - MAX_UNFINISHED + BundleLine.STEP);
+        if (most > 0 && usualReadyCount() < BundleLine.STEP) {
+            parked.takeRevived(settings, most).forEach(range -> makeReady(range, nowMillis));
         }
     }
 

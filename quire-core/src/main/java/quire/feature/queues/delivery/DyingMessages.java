@@ -19,7 +19,7 @@ public final class DyingMessages {
 
     DyingMessages(PendingChanges changes) {
         this.changes = changes;
-        this.line = new BundleLine(changes);
+        this.line = new BundleLine(changes, Bundle::of);
     }
 
     public long count() {

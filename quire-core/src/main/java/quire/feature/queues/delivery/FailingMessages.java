@@ -1,5 +1,6 @@
 package quire.feature.queues.delivery;
 
+import quire.feature.queues.state.Bundle;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class FailingMessages {
     private long nowMillis;
 
     FailingMessages(PendingChanges changes, long nowMillis) {
-        this.line = new BundleLine(changes);
+        this.line = new BundleLine(changes, Bundle::of);
         this.nowMillis = nowMillis;
     }
 

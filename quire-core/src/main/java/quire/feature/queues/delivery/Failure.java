@@ -26,12 +26,16 @@ enum Failure {
         return this != RELEASED;
     }
 
+    static boolean hasSpareAfter(int deliveries, QueueSettings settings) {
+        return !settings.isLast(deliveries - SPARE_DELIVERIES);
+    }
+
     /** What becomes of the messages. */
     Range outcomeOf(OffsetMap.Run<Lock> run, QueueSettings settings, long nowMillis) {
         int deliveries = run.value().deliveries();
         boolean mayBeUnread = isSilent() && settings.isLastAfter(deliveries - 1);
         boolean counts = !mayBeUnread || run.value().lease().isIsolated();
-        if (counts && settings.isLast(mayBeUnread && this == CLOSED ? deliveries - SPARE_DELIVERIES : deliveries)) {
+        if (counts && settings.isLast(deliveries) && !(mayBeUnread && this == CLOSED && hasSpareAfter(deliveries, settings))) {
             return new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0);
         }
         long backoffMillis =

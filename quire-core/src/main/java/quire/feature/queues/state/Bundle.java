@@ -1,5 +1,6 @@
 package quire.feature.queues.state;
 
+import quire.model.codec.Since;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,9 +29,11 @@ import quire.model.codec.ByteWriter;
  * @param number rises with each that its queue makes
  * @param from only what lies from here up to {@code to} is still in it. So a replica cuts it without compressing, which may differ between machines.
  * @param count 0 if an update removes it
+ * @param isParked whether its messages have had their last delivery in a group without a dead-letter topic. Nothing waits for those.
+ * @param parkedAfter if so, the deliveries that each has had, in place of what the bytes say. A redrive makes it 0.
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Bundle(long number, boolean isDying, long from, long to, int count, long dueMillis, byte[] bytes) {
+public record Bundle(long number, boolean isDying, long from, long to, int count, long dueMillis, byte[] bytes, @Since(3) boolean isParked, @Since(3) int parkedAfter) {
     public static final int MAX_MESSAGES = 2048;
 
     private static final int BYTES = 96;
@@ -51,7 +54,26 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         Range first = ranges.getFirst();
         byte[] bytes = filter(out.toArray(), DeflaterInputStream::new);
         return new Bundle(
-                number, first.fate().isDying(), first.from(), end, (int) Range.countOf(ranges), dueMillis, bytes);
+                number, first.fate().isDying(), first.from(), end, (int) Range.countOf(ranges), dueMillis, bytes, false, 0);
+    }
+
+    /** @param ranges in order, and all exhausted after the same number of deliveries */
+    public static Bundle parked(long number, List<Range> ranges) {
+        return of(number, ranges).parkedAfter(ranges.getFirst().deliveries());
+    }
+
+    public Bundle parkedAfter(int deliveries) {
+        return new Bundle(number, false, from, to, count, 0, bytes, true, deliveries);
+    }
+
+    /** For one that is parked. */
+    public Bundle asDying() {
+        return new Bundle(number, true, from, to, count, 0, bytes, false, 0);
+    }
+
+    /** What removes it. */
+    public Bundle emptied() {
+        return new Bundle(number, isDying, 0, 0, 0, 0, new byte[0], false, 0);
     }
 
     /** In order. */
@@ -62,8 +84,10 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         while (!in.isAtEnd()) {
             long start = end + in.int64();
             end = start + in.int32();
+            Fate fate = in.constant(Fate.values());
+            int deliveries = in.int32();
             ranges.add(new Range(
-                    Math.max(from, start), Math.min(to, end), in.constant(Fate.values()), in.int32(), dueMillis));
+                    Math.max(from, start), Math.min(to, end), fate, isParked ? parkedAfter : deliveries, dueMillis));
         }
         ranges.removeIf(range -> range.count() <= 0);
         return ranges;
@@ -82,22 +106,16 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         if (count == 0 || (start <= from && to <= end)) {
             return this;
         }
-        List<Range> kept =
-                new Bundle(number, isDying, Math.max(from, start), Math.min(to, end), count, dueMillis, bytes).ranges();
-        return kept.isEmpty()
-                ? new Bundle(number, isDying, 0, 0, 0, 0, new byte[0])
-                : new Bundle(
-                        number,
-                        isDying,
-                        kept.getFirst().from(),
-                        kept.getLast().to(),
-                        (int) Range.countOf(kept),
-                        dueMillis,
-                        bytes);
+        List<Range> kept = cut(Math.max(from, start), Math.min(to, end), count).ranges();
+        return kept.isEmpty() ? emptied() : cut(kept.getFirst().from(), kept.getLast().to(), (int) Range.countOf(kept));
+    }
+
+    private Bundle cut(long start, long end, int left) {
+        return new Bundle(number, isDying, start, end, left, dueMillis, bytes, isParked, parkedAfter);
     }
 
     Bundle dueAt(long millis) {
-        return new Bundle(number, isDying, from, to, count, millis, bytes);
+        return new Bundle(number, isDying, from, to, count, millis, bytes, isParked, parkedAfter);
     }
 
     /** At least a bit for each message, since one range breaks up as its messages finish. */
@@ -112,11 +130,11 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
                 .int64(to)
                 .int32(count)
                 .int64(dueMillis)
-                .bytes(bytes);
+                .bytes(bytes).bool(isParked).int32(parkedAfter);
     }
 
     static Bundle read(ByteReader in) {
-        return new Bundle(in.int64(), in.bool(), in.int64(), in.int64(), in.int32(), in.int64(), in.bytes());
+        return new Bundle(in.int64(), in.bool(), in.int64(), in.int64(), in.int32(), in.int64(), in.bytes(), in.bool(), in.int32());
     }
 
     @Override
@@ -128,6 +146,8 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
                 && to == that.to
                 && count == that.count
                 && dueMillis == that.dueMillis
+                && isParked == that.isParked
+                && parkedAfter == that.parkedAfter
                 && Arrays.equals(bytes, that.bytes);
     }
 

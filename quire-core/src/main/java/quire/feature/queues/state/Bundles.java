@@ -12,6 +12,7 @@ public final class Bundles {
     private NavigableMap<Long, Bundle> byNumber = Collections.emptyNavigableMap();
     private long count;
     private long weight;
+    private long parkedWeight;
     private int dyingBundles;
     private @Nullable Bundle firstDue;
 
@@ -33,6 +34,10 @@ public final class Bundles {
 
     public long weight() {
         return weight;
+    }
+
+    long parkedWeight() {
+        return parkedWeight;
     }
 
     boolean hasDying() {
@@ -71,6 +76,7 @@ public final class Bundles {
     private void tally(Bundle bundle, int sign) {
         count += (long) sign * bundle.count();
         weight += (long) sign * bundle.weight();
+        parkedWeight += bundle.isParked() ? (long) sign * bundle.weight() : 0;
         dyingBundles += bundle.isDying() ? sign : 0;
     }
 

@@ -12,7 +12,7 @@ public enum Fate implements Coded {
     EXHAUSTED(2),
     ACCEPTED(3),
     DEAD_LETTERED(4),
-    /** It died, and its group has no dead-letter topic. */
+    /** It was rejected, and its group has no dead-letter topic. */
     DROPPED(5),
     /** The offset holds no message, or one that a {@link Stretch} or a {@link Bundle} now stands for. */
     SKIPPED(6),

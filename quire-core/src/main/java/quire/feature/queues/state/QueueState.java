@@ -48,7 +48,7 @@ public final class QueueState {
         row.bundles().forEach(bundles::put);
     }
 
-    /** The most that a row can come to without examining further messages, since each unfinished one outside its bundles may become a range. */
+    /** The most that a row can come to without examining further messages, since each unfinished one outside its bundles may become a range. Parked bundles are extra. */
     public static long weightOf(String group, long looseMessages, Delays delays, long bundlesWeight) {
         return ROW_BYTES
                 + group.length()
@@ -58,7 +58,7 @@ public final class QueueState {
     }
 
     public long weight() {
-        return weightOf(group, unfinished.count(), delays, bundles.weight());
+        return weightOf(group, unfinished.count(), delays, bundles.weight() - bundles.parkedWeight()) + bundles.parkedWeight();
     }
 
     public String group() {
@@ -88,6 +88,10 @@ public final class QueueState {
 
     public boolean hasDying() {
         return dying > 0 || bundles.hasDying();
+    }
+
+    public boolean hasParked() {
+        return bundles.parkedWeight() > 0;
     }
 
     /** {@link Long#MAX_VALUE} if none is dying. */

@@ -37,6 +37,7 @@ public final class Queues implements JournalStateMachine {
     private static final class Summary {
         final Object2LongOpenHashMap<String> weightByTenant = new Object2LongOpenHashMap<>();
         final NavigableMap<Long, Integer> dyingQueuesByPiece = new TreeMap<>();
+        final NavigableMap<Long, Integer> parkingQueuesByPiece = new TreeMap<>();
         long weight;
         int queues;
 
@@ -49,8 +50,15 @@ public final class Queues implements JournalStateMachine {
             weight += change;
             queues += sign;
             if (queue.hasDying()) {
-                dyingQueuesByPiece.merge(pieceId, sign, (had, more) -> had + more == 0 ? null : had + more);
+                dyingQueuesByPiece.merge(pieceId, sign, Summary::sumUnlessZero);
             }
+            if (queue.hasParked()) {
+                parkingQueuesByPiece.merge(pieceId, sign, Summary::sumUnlessZero);
+            }
+        }
+
+        private static @Nullable Integer sumUnlessZero(int had, int more) {
+            return had + more == 0 ? null : had + more;
         }
     }
 
@@ -95,6 +103,10 @@ public final class Queues implements JournalStateMachine {
     /** Those with dead letters to write, which a new leader takes up though no worker asks. */
     public List<Long> piecesWithDying() {
         return List.copyOf(summary().dyingQueuesByPiece.keySet());
+    }
+
+    public List<Long> piecesWithParked() {
+        return List.copyOf(summary().parkingQueuesByPiece.keySet());
     }
 
     private Summary summary() {
