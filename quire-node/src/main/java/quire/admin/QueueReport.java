@@ -6,15 +6,28 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.state.Totals;
 import quire.http.ApiException;
 
-/** One share group's queues. */
+/**
+ * One share group's queues.
+ *
+ * @param mostToRedrive see {@link LetterBacklog}. Null unless it was asked for and is known.
+ */
 public record QueueReport(
-        String group, int workers, QueueReport.Counts total, List<QueueReport.OfPartition> partitions) {
+        String group,
+        int workers,
+        QueueReport.Counts total,
+        List<QueueReport.OfPartition> partitions,
+        @Nullable Long mostToRedrive) {
 
-    /** @param oldestSeconds the age of the oldest unfinished message, by its timestamp; -1 if there is none */
+    /**
+     * @param dead all the dead letters so far, redriven or not
+     * @param unexamined those of the waiting messages that may turn out to be delayed
+     * @param oldestSeconds the age of the oldest unfinished message, by its timestamp; -1 if there is none
+     */
     public record Counts(
             long waiting,
             long inFlight,
@@ -25,6 +38,7 @@ public record QueueReport(
             long dropped,
             long expired,
             long parked,
+            long unexamined,
             long oldestSeconds) {
         public static Counts of(List<QueueStatus> queues) {
             ToLongFunction<ToLongFunction<QueueStatus>> sum =
@@ -44,7 +58,8 @@ public record QueueReport(
                     totals.deadLettered(),
                     totals.dropped(),
                     totals.expired(),
- sum.applyAsLong(QueueStatus::parked),
+                    sum.applyAsLong(QueueStatus::parked),
+                    sum.applyAsLong(QueueStatus::unexamined),
                     oldestSeconds);
         }
     }
@@ -57,6 +72,10 @@ public record QueueReport(
                 .orElseThrow(() -> new ApiException(
                         ApiException.NOT_FOUND,
                         "there is no share group " + group + "; `quire queue list` shows those that exist"));
+    }
+
+    public QueueReport withLetterBacklog(Admin admin) throws InterruptedException {
+        return new QueueReport(group, workers, total, partitions, LetterBacklog.of(admin, group));
     }
 
     /** It leaves out those that don't exist. */
@@ -77,6 +96,6 @@ public record QueueReport(
         List<OfPartition> partitions = new ArrayList<>();
         queues.forEach((name, status) -> partitions.add(new OfPartition(
                 name.topic(), name.partition(), status.startOffset(), Counts.of(List.of(status)), status.problem())));
-        return new QueueReport(group, workers, Counts.of(List.copyOf(queues.values())), partitions);
+        return new QueueReport(group, workers, Counts.of(List.copyOf(queues.values())), partitions, null);
     }
 }

@@ -1,7 +1,5 @@
 package quire.admin;
 
-import quire.kafka.QueueDetails;
-import org.apache.kafka.common.requests.AlterShareGroupOffsetsRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,10 +28,11 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownProducerIdException;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.requests.AlterShareGroupOffsetsRequest;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.groups.api.OffsetCommitApi;
 import quire.http.ApiException;
+import quire.kafka.QueueDetails;
 import quire.kafka.batch.MessageCopies;
 import quire.kafka.batch.StoredRecords;
 import quire.kafka.names.Namespace;
@@ -144,7 +143,12 @@ public final class Redrive {
             for (var end : ends.entrySet()) {
                 TopicPartition partition = end.getKey();
                 long start = starts.getOrDefault(partition, 0L);
-                var place = new RedrivePlace(topicId, savedPlace(admin, partition), start, origins, knownTopics);
+                var place = new RedrivePlace(
+                        topicId,
+                        savedPlaces(admin, group, List.of(partition)).get(partition),
+                        start,
+                        origins,
+                        knownTopics);
                 isFinished &= new Pass(partition, place, new FetchedLetters(reader, partition), origins, ledger, sender)
                         .run(start, end.getValue());
                 place.awaitedTopics(queues, knownTopics).forEach(name -> awaitedTopics.add(ownNames.toShort(name)));
@@ -189,11 +193,11 @@ public final class Redrive {
         return new Result(group, "", redriven, 0, 0, awaitedTopics, abandonedTopics, isDryRun, isFinished);
     }
 
-    private @Nullable OffsetAndMetadata savedPlace(Admin admin, TopicPartition partition) throws InterruptedException {
-        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
+    static Map<TopicPartition, OffsetAndMetadata> savedPlaces(
+            Admin admin, String group, List<TopicPartition> partitions) throws InterruptedException {
+        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(partitions);
         return Answers.await(admin.listConsumerGroupOffsets(Map.of(group + OffsetCommitApi.REDRIVE_SUFFIX, wanted))
-                        .partitionsToOffsetAndMetadata())
-                .get(partition);
+                .partitionsToOffsetAndMetadata());
     }
 
     /** Callers tell these three kinds of failure apart. */

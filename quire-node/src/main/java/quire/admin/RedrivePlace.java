@@ -83,6 +83,21 @@ final class RedrivePlace {
         }
     }
 
+    /** No origin is owed a letter from before this offset. */
+    static long firstOwed(Uuid topicId, @Nullable OffsetAndMetadata saved) {
+        if (saved == null || !saved.metadata().startsWith("redrive ")) {
+            return saved == null ? 0 : saved.offset();
+        }
+        String label = "redrive " + topicId;
+        return !saved.metadata().startsWith(label)
+                ? 0
+                : PART.matcher(saved.metadata().substring(label.length()))
+                        .results()
+                        .filter(part -> part.group(6) != null)
+                        .mapToLong(part -> Long.parseLong(part.group(6)))
+                        .reduce(saved.offset(), Math::min);
+    }
+
     OffsetAndMetadata toCommit() {
         var text = new StringBuilder(label);
         if (step != null) {

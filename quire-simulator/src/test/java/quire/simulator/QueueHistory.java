@@ -105,7 +105,8 @@ final class QueueHistory {
 
     /** Dead letters wait for as long as their topic is missing or their tenant may store no more, and so does the queue's start. Parking waits for an upgrade. */
     boolean hasWork() {
-        boolean isHeldUp = Stream.of("doesn't exist", "quota", "suspended", "finalised").anyMatch(latest.problem()::contains);
+        boolean isHeldUp =
+                Stream.of("doesn't exist", "quota", "suspended", "finalised").anyMatch(latest.problem()::contains);
         return isChecked() && checkedOffset < goalOffset && (isUnderLoad() || !isHeldUp);
     }
 

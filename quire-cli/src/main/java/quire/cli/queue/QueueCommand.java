@@ -22,7 +22,10 @@ import quire.cli.support.AdminVerb;
 public final class QueueCommand {
     @Command(
             name = "list",
-            description = "List share groups, with their messages waiting, in flight and dead.",
+            description = {
+                "List share groups, with their messages waiting and in flight.",
+                "DEAD, DROPPED and EXPIRED count all so far, even letters that have been redriven. WAITING has <= if some of those may be delayed."
+            },
             footer = "%nExample:%n  quire queue list acme.")
     static final class ListAll extends AdminVerb {
         @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start with this.")
@@ -52,7 +55,7 @@ public final class QueueCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            QueueReport report = QueueReport.fetch(admin, clients, group);
+            QueueReport report = QueueReport.fetch(admin, clients, group).withLetterBacklog(admin);
             output.print(report, () -> QueueTables.describe(report));
         }
     }

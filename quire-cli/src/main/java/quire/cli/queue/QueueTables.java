@@ -27,22 +27,35 @@ final class QueueTables {
                 .filter(each -> !each.problem().isEmpty())
                 .map(each -> "\n%s-%d is held up: %s.".formatted(each.topic(), each.partition(), each.problem()))
                 .collect(Collectors.joining());
-        return "Group %s: %d workers, %d messages accepted.\n\n%s%s"
-                .formatted(report.group(), report.workers(), report.total().accepted(), table, problems);
+        return "Group %s: %d workers, %d messages accepted.%s\n\n%s%s"
+                .formatted(report.group(), report.workers(), report.total().accepted(), notes(report), table, problems);
+    }
+
+    private static String notes(QueueReport report) {
+        String notes = "";
+        if (report.mostToRedrive() instanceof Long most) {
+            notes += "\nDead letters: %d so far, and %s to redrive."
+                    .formatted(report.total().dead(), most == 0 ? "none" : "at most " + most);
+        }
+        if (report.total().unexamined() > 0) {
+            notes += "\n%d of the waiting messages haven't been read yet, and may be delayed."
+                    .formatted(report.total().unexamined());
+        }
+        return notes;
     }
 
     private static Object[] cells(QueueReport.Counts counts, Object... first) {
         return Stream.concat(
                         Stream.of(first),
                         Stream.of(
-                                counts.waiting(),
+                                (counts.unexamined() > 0 ? "<=" : "") + counts.waiting(),
                                 counts.inFlight(),
                                 counts.delayed(),
                                 counts.dying(),
                                 counts.dead(),
                                 counts.dropped(),
                                 counts.expired(),
-counts.parked(),
+                                counts.parked(),
                                 counts.oldestSeconds() < 0 ? "" : counts.oldestSeconds() + "s"))
                 .toArray();
     }

@@ -6,14 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
 import quire.feature.queues.delivery.Window;
 import quire.feature.queues.state.QueueState;
-import quire.feature.queues.state.Range;
 import quire.model.Headroom;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
@@ -23,9 +21,6 @@ import quire.spi.PieceView;
 
 /** Serves one queue on its leader: lends its messages to workers, and gets their acknowledgements into the journal. */
 final class ActiveQueue {
-    /** Parked bundles beyond this count as an unfinished message, or they could outgrow the tenant's room one message at a time. */
-    private static final int FREE_PARKING_BYTES = 1024;
-
     final LedQueues led;
     final Route route;
     final String group;
@@ -211,21 +206,18 @@ final class ActiveQueue {
         return piece;
     }
 
-    /** How many more messages may be unfinished. A queue may always have one, so none stops for want of room that others hold. */
+    /** See {@link QueueBudget#roomFor}. */
     long room() {
-        long unfinished = deliveries.unfinishedCount();
-        // One that is full of failing messages leaves room for its tenant's others.
-        long spare = led.budget.spareBytes(tenant) / Range.BYTES
-                - Math.clamp(unfinished - Deliveries.MAX_UNFINISHED, 0, Deliveries.MAX_UNFINISHED);
+        long spare = led.budget.spareMessages(tenant, deliveries);
         if (spare <= 0) {
             // Nothing tells it when another queue makes room.
             wakeIn(Ticks.MILLIS);
         }
-        return Math.max(unfinished == 0 && deliveries.parked().weight() <= FREE_PARKING_BYTES ? 1 : 0, Math.min(deliveries.room(), spare));
+        return QueueBudget.roomFor(deliveries, spare);
     }
 
     boolean isShortOfRoom() {
-        return led.budget.spareBytes(tenant) < (long) Deliveries.MAX_UNFINISHED * Range.BYTES;
+        return led.budget.isShortOfRoom(tenant);
     }
 
     void onMessages() {
@@ -270,14 +262,17 @@ final class ActiveQueue {
         }
         serveLine();
         writer.writeIfDue();
-        if (deliveries.needsSweeps() && !workers.isEmpty()) {
-            delayReader = Objects.requireNonNullElseGet(delayReader, () -> new DelayReader(this));
-            delayReader.readIfDue(piece);
+        if (isCounting() || (deliveries.needsSweeps() && hasWorkers())) {
+            delayReader().readIfDue(piece);
         }
         account();
-        if (workers.isEmpty() && isDrained() && !committed.hasDying()) {
+        if (workers.isEmpty() && isDrained() && !committed.hasDying() && !isCounting()) {
             end();
         }
+    }
+
+    private boolean isCounting() {
+        return delayReader != null && delayReader.isCounting();
     }
 
     private void serveLine() {
@@ -331,21 +326,19 @@ final class ActiveQueue {
         return hasEnded;
     }
 
-    /** Why it is held up, or empty. */
-    String problem() {
+    /** Why its reads and its dead letters are held up. Those that aren't give an empty reason. */
+    Stream<String> problems() {
         return Stream.of(
-                        deadLetters != null && committed.hasDying() ? deadLetters.problem() : "",
-                        delayReader != null && deliveries.needsSweeps() ? delayReader.problem() : "",
-                        bucket != null && bucket.isSilent() ? "its oldest messages wait for the bucket" : "",
-                        room() == 0 && deliveries.usualReadyCount() == 0
-                                ? deliveries.unfinishedCount() == 0
-                                        ? "new messages wait until its parked ones are redriven or expire"
-                                        : "new messages wait until some of its %d unfinished ones are done"
-                                                .formatted(deliveries.unfinishedCount())
-                                : "",
-                        deliveries.failures())
-                .filter(reason -> !reason.isEmpty())
-                .collect(Collectors.joining("; "));
+                deadLetters != null && committed.hasDying() ? deadLetters.problem() : "",
+                delayReader != null && deliveries.needsSweeps() ? delayReader.problem() : "",
+                bucket != null && bucket.isSilent() ? "its oldest messages wait for the bucket" : "");
+    }
+
+    DelayReader delayReader() {
+        if (delayReader == null) {
+            delayReader = new DelayReader(this);
+        }
+        return delayReader;
     }
 
     /** The row may have been reset or dropped. */
@@ -393,6 +386,9 @@ final class ActiveQueue {
         deliveries.revokeUnsent();
         account();
         writer.refuseUnwritten();
+        if (delayReader != null) {
+            delayReader.endCount();
+        }
         workers.forEach(worker -> worker.queues.remove(route.partitionId()));
     }
 

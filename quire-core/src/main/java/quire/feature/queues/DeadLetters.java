@@ -1,12 +1,12 @@
 package quire.feature.queues;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.DyingMessages;
 import quire.feature.queues.delivery.QueueSettings;
@@ -53,7 +53,9 @@ final class DeadLetters {
 
     /** Why the last try failed, or empty. */
     String problem() {
-        return problem.isEmpty() && !node.mayPark() && queue.deliveries.settings().deadLetterTopic().isEmpty()
+        return problem.isEmpty()
+                        && !node.mayPark()
+                        && queue.deliveries.settings().deadLetterTopic().isEmpty()
                 ? "messages that have had their last delivery are parked only once the upgrade is finalised"
                 : problem;
     }

@@ -1,16 +1,20 @@
 package quire.feature.queues;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.DelaySweep;
+import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.delivery.Window;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
 import quire.spi.PieceView;
 
-/** Reads for one queue's {@link DelaySweep}. */
+/** Reads for one queue's {@link DelaySweep}, while it has workers or somebody wants its messages counted. */
 final class DelayReader {
     private static final int READ_BYTES = 256 << 10;
 
@@ -25,9 +29,13 @@ final class DelayReader {
 
     private static final long FAILURE_REST_MILLIS = 500;
 
+    private record Waiter(long untilMillis, CompletableFuture<Void> done) {}
+
     private final ActiveQueue queue;
     private final QueueNode node;
     private final DelaySweep sweep;
+    private final List<Waiter> waiters = new ArrayList<>(0);
+    private boolean isCounting;
     private boolean isReading;
     private long restsUntilMillis;
     private String problem = "";
@@ -38,10 +46,63 @@ final class DelayReader {
         this.sweep = new DelaySweep(queue.deliveries);
     }
 
-    void readIfDue(PieceView piece) {
-        if (isReading || queue.deliveries.usualReadyCount() >= AMPLE_MESSAGES || queue.room() == 0) {
-            return;
+    /**
+     * How many messages a queue without workers may admit. That is only to count those behind them, so it must leave its tenant's other
+     * queues their room. One that is ready is enough to show that workers are needed.
+     */
+    static long roomForCounting(QueueBudget budget, String tenant, Deliveries queue) {
+        return Math.min(
+                QueueBudget.roomFor(queue, budget.spareMessages(tenant, queue)),
+                (budget.isShortOfRoom(tenant) ? 1 : AMPLE_MESSAGES) - queue.usualReadyCount());
+    }
+
+    /** Reads on until it can tell no more, with or without workers. The result completes then, or when the patience ends. */
+    CompletableFuture<Void> count(long patienceMillis) {
+        isCounting = true;
+        var waiter = new Waiter(queue.led.nowMillis() + patienceMillis, new WatchedFuture<>());
+        waiters.add(waiter);
+        queue.stir();
+        return waiter.done();
+    }
+
+    boolean isCounting() {
+        return isCounting;
+    }
+
+    void endCount() {
+        isCounting = false;
+        answerWaiters(Long.MAX_VALUE);
+    }
+
+    private void answerWaiters(long dueMillis) {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (waiter.untilMillis() <= dueMillis) {
+                waiters.remove(waiter);
+                waiter.done().complete(null);
+            } else {
+                queue.led.wakeBy(queue, waiter.untilMillis());
+            }
         }
+    }
+
+    private long room() {
+        return queue.hasWorkers() ? queue.room() : roomForCounting(queue.led.budget, queue.tenant, queue.deliveries);
+    }
+
+    void readIfDue(PieceView piece) {
+        boolean hasRoom = queue.deliveries.usualReadyCount() < AMPLE_MESSAGES && room() > 0;
+        boolean isResting = queue.led.nowMillis() < restsUntilMillis;
+        if (hasRoom && !isReading && queue.deliveries.needsSweeps()) {
+            read(piece);
+        }
+        if (isCounting && !isReading && !(hasRoom && isResting && problem.isEmpty())) {
+            endCount();
+        } else if (!waiters.isEmpty()) {
+            answerWaiters(queue.led.nowMillis());
+        }
+    }
+
+    private void read(PieceView piece) {
         long nowMillis = queue.led.nowMillis();
         long end = queue.visibleEnd(piece);
         QueueHost host = node.host;
@@ -96,7 +157,7 @@ final class DelayReader {
         long nowMillis = queue.led.nowMillis();
         long restMillis = FAILURE_REST_MILLIS;
         if (timestamps != null) {
-            long room = queue.room();
+            long room = Math.max(0, room());
             sweep.take(step, timestamps, room, host.wallMillis(), nowMillis);
             restMillis = room < WORTHWHILE_ROOM ? Ticks.MILLIS : 0;
         }

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import quire.feature.queues.delivery.Deliveries;
-import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueState;
@@ -22,6 +20,8 @@ import quire.spi.PieceView;
 
 /** Carries out one message's orders on their journal's leader. */
 record OrderExecutor(LedQueues led, String group, long ticket) {
+    private static final long COUNTING_MILLIS = 1000;
+
     /** A deposed leader would describe the past, so every answer waits for a confirmation. */
     CompletableFuture<List<QueueStatus>> execute(List<QueueOrder> orders) {
         CompletableFuture<Boolean> confirmed = led.log().confirm();
@@ -44,8 +44,8 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
             return completedFuture(QueueStatus.bare(order.partitionId(), QueueResult.NOT_LEADER));
         }
         return switch (order.verb()) {
-            case DESCRIBE -> completedFuture(describe(route));
-            case DESCRIBE_WITH_AGE -> withAge(topic, route, describe(route));
+            case DESCRIBE -> describe(route);
+            case DESCRIBE_WITH_AGE -> describe(route).thenCompose(status -> withAge(topic, route, status));
             case START -> start(route, order.argument(), false);
             case START_AT_TIME -> startAtTime(topic, route, order.argument());
             case RESET -> start(route, order.argument(), true);
@@ -55,33 +55,8 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         };
     }
 
-    QueueStatus describe(Route route) {
-        QueueState state = led.committed().find(route.pieceId(), group);
-        PieceView piece = led.piece(route.pieceId());
-        if (state == null || piece == null) {
-            return QueueStatus.bare(route.partitionId(), QueueResult.NO_QUEUE);
-        }
-        ActiveQueue active = led.find(route.pieceId(), group);
-        if (active != null) {
-            active.refresh();
-        }
-        Deliveries queue = active == null
-                ? new Deliveries(state.row(), led.settingsOf(group), led.nowMillis())
-                : active.deliveries;
-        queue.expireBefore(piece.firstRetainedOffset());
-        return new QueueStatus(
-                route.partitionId(),
-                QueueResult.OK,
-                queue.startOffset(),
-                queue.readyCount() + queue.parked().revivedCount(queue.settings()) + piece.piece().gaps().countOutside(queue.nextOffset(), piece.nextOffset()),
-                queue.lockedCount(),
-                queue.waitingCount() + queue.delays().count(),
-                queue.dying().count(),
-                state.totals(),
-                0,
-                active == null ? queue.failures() : active.problem(),
-                0,
-                queue.parked().count(queue.settings()));
+    private CompletableFuture<QueueStatus> describe(Route route) {
+        return new QueueDescriber(led, group, route).describe(COUNTING_MILLIS);
     }
 
     private CompletableFuture<QueueStatus> redrive(Route route, long kept) {

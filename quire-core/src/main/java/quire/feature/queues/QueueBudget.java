@@ -30,6 +30,9 @@ public final class QueueBudget {
     /** What a tenant may have though others have filled the journal, unless both that and the node hold twice their shares. */
     private static final long ASSURED_BYTES = 16 << 10;
 
+    /** Parked bundles beyond this count as an unfinished message, or they could outgrow the tenant's room one message at a time. */
+    private static final int FREE_PARKING_BYTES = 1024;
+
     private final Supplier<Queues> committed;
 
     /** What the leader's queues weigh beyond their committed rows. */
@@ -75,6 +78,22 @@ public final class QueueBudget {
             spare = spareOf(Math.min(MAX_JOURNAL_BYTES, BORROWED_SHARES * journalBytes), own, all);
         }
         return all < 2 * journalBytes || fullness < 2 ? Math.max(spare, ASSURED_BYTES - own) : spare;
+    }
+
+    boolean isShortOfRoom(String tenant) {
+        return spareBytes(tenant) < (long) Deliveries.MAX_UNFINISHED * Range.BYTES;
+    }
+
+    /** A queue that is full of failing messages leaves room for its tenant's others. */
+    long spareMessages(String tenant, Deliveries queue) {
+        return spareBytes(tenant) / Range.BYTES
+                - Math.clamp(queue.unfinishedCount() - Deliveries.MAX_UNFINISHED, 0, Deliveries.MAX_UNFINISHED);
+    }
+
+    /** How many more messages may be unfinished. A queue may always have one, so none stops for want of room that others hold. */
+    static long roomFor(Deliveries queue, long spareMessages) {
+        boolean isEmpty = queue.unfinishedCount() == 0 && queue.parked().weight() <= FREE_PARKING_BYTES;
+        return Math.max(isEmpty ? 1 : 0, Math.min(queue.room(), spareMessages));
     }
 
     private static long spareOf(long share, long own, long all) {

@@ -12,6 +12,7 @@ import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
 import quire.model.OffsetGaps;
+import quire.model.Ticks;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.spi.Inbox;
@@ -59,20 +60,22 @@ public final class QueueService implements QueueDesk {
 
     /** Every group's queue in those of the partitions that this node serves. Any thread may call it, with a few hundred at a time. */
     public CompletableFuture<List<Map.Entry<String, QueueStatus>>> describeAll(List<Route> routes) {
-        return WatchedFuture.supplyAsync(
-                () -> {
-                    List<Map.Entry<String, QueueStatus>> queues = new ArrayList<>();
-                    for (Route route : routes) {
-                        if (node.ledQueuesOf(route.journal()) instanceof LedQueues led && led.serves(route)) {
-                            led.committed().of(route.pieceId()).stream()
-                                    .filter(queue -> queue.stage() == QueueStage.STARTED)
-                                    .forEach(queue -> queues.add(Map.entry(
-                                            queue.group(), new OrderExecutor(led, queue.group(), 0).describe(route))));
-                        }
-                    }
-                    return queues;
-                },
-                context.engine());
+        return WatchedFuture.completedFuture(routes).thenComposeAsync(this::describeLed, context.engine());
+    }
+
+    private CompletableFuture<List<Map.Entry<String, QueueStatus>>> describeLed(List<Route> routes) {
+        List<CompletableFuture<Map.Entry<String, QueueStatus>>> queues = new ArrayList<>();
+        for (Route route : routes) {
+            if (node.ledQueuesOf(route.journal()) instanceof LedQueues led && led.serves(route)) {
+                led.committed().of(route.pieceId()).stream()
+                        .filter(queue -> queue.stage() == QueueStage.STARTED)
+                        .forEach(queue -> queues.add(new QueueDescriber(led, queue.group(), route)
+                                .describe(Ticks.MILLIS)
+                                .thenApply(status -> Map.entry(queue.group(), status))));
+            }
+        }
+        return WatchedFuture.allOf(queues.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> queues.stream().map(CompletableFuture::join).toList());
     }
 
     @Override

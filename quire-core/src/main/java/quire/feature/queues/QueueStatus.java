@@ -9,13 +9,14 @@ import quire.model.codec.Since;
  * What its leader says of one queue. All but the result is 0 unless that is OK and the queue was to be described.
  *
  * @param startOffset that of the oldest unfinished message
- * @param waiting could be delivered now. Offsets that haven't been examined count, even if they are delayed or compacted away.
- * @param delayed are backing off, or have timestamps that lie ahead
+ * @param waiting could be delivered now. Offsets that haven't been read count, even if they hold transactions' markers or have been compacted away.
+ * @param delayed are backing off, were locked when their leader changed, or have timestamps that lie ahead
  * @param dying wait for their dead letters to be written
  * @param oldestTimestamp that of the batch with the oldest unfinished message, or 0
  * @param problem why it is held up, or empty
  * @param enrolledPartitions the count that is on record, in answer to an enrolment
  * @param parked have had their last delivery, and wait for a redrive. They don't count as unfinished.
+ * @param unexamined those of the waiting ones whose timestamps haven't been read, and may lie ahead
  */
 public record QueueStatus(
         long partitionId,
@@ -28,13 +29,15 @@ public record QueueStatus(
         Totals totals,
         long oldestTimestamp,
         String problem,
-        @Since(2) int enrolledPartitions, @Since(3) long parked) {
+        @Since(2) int enrolledPartitions,
+        @Since(3) long parked,
+        @Since(3) long unexamined) {
     public static QueueStatus bare(long partitionId, QueueResult result) {
-        return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0, 0);
+        return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0, 0, 0);
     }
 
     public static QueueStatus enrolled(long partitionId, int partitions) {
-        return new QueueStatus(partitionId, QueueResult.OK, 0, 0, 0, 0, 0, Totals.NONE, 0, "", partitions, 0);
+        return new QueueStatus(partitionId, QueueResult.OK, 0, 0, 0, 0, 0, Totals.NONE, 0, "", partitions, 0, 0);
     }
 
     public long unfinished() {
@@ -53,7 +56,9 @@ public record QueueStatus(
                 totals,
                 timestamp,
                 problem,
-                enrolledPartitions, parked);
+                enrolledPartitions,
+                parked,
+                unexamined);
     }
 
     public void write(ByteWriter out) {
@@ -67,7 +72,9 @@ public record QueueStatus(
                 .struct(totals, Totals::write)
                 .int64(oldestTimestamp)
                 .string(problem)
-                .int32(enrolledPartitions).int64(parked);
+                .int32(enrolledPartitions)
+                .int64(parked)
+                .int64(unexamined);
     }
 
     public static QueueStatus read(ByteReader in) {
@@ -82,6 +89,8 @@ public record QueueStatus(
                 in.struct(Totals::read),
                 in.int64(),
                 in.string(),
-                in.int32(), in.int64());
+                in.int32(),
+                in.int64(),
+                in.int64());
     }
 }

@@ -67,6 +67,7 @@ public final class ClientRoutes {
             int workers,
             QueueReport.Counts total,
             @Nullable String deadLetterTopic,
+            @Nullable Long mostToRedrive,
             boolean hasHiddenTopics,
             Page<QueueReport.OfPartition> list) {}
 
@@ -166,6 +167,7 @@ public final class ClientRoutes {
                     queue.workers(),
                     queue.total(),
                     seesSettings ? Redrive.deadLetterTopic(admin, queue.group()) : null,
+                    seesSettings ? queue.withLetterBacklog(admin).mostToRedrive() : null,
                     caller.rights() != null
                             && Inventory.take(node, caller.tenant(), caller).queues().stream()
                                     .anyMatch(row -> row.name().equals(queue.group()) && row.hasHiddenTopics()),

@@ -54,6 +54,7 @@ public record Inventory(
             long dying,
             long dead,
             long parked,
+            long unexamined,
             List<String> topics,
             boolean hasHiddenTopics)
             implements Row {}

@@ -138,7 +138,8 @@ final class InventoryJoin {
                 counts.delayed(),
                 counts.dying(),
                 counts.dead(),
-counts.parked(),
+                counts.parked(),
+                counts.unexamined(),
                 List.copyOf(topics),
                 visible.size()
                         < queuesByGroup.getOrDefault(group.name(), Map.of()).size());

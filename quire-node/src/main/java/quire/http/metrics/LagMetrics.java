@@ -51,7 +51,7 @@ final class LagMetrics {
         out.gauge(
                 "quire.cluster.waiting.messages",
                 all.queues().stream().mapToLong(Inventory.QueueRow::waiting).sum(),
-                "Waiting in all queues together.");
+                "Waiting in all queues together, with those that are unexamined.");
         largest(all.groups(), Inventory.GroupRow::committedLag)
                 .forEach(row -> out.gauge(
                         "quire.group.lag.messages",
@@ -63,7 +63,14 @@ final class LagMetrics {
                 .forEach(row -> out.gauge(
                         "quire.queue.waiting.messages",
                         row.waiting(),
-                        "Ready for a worker, for the 20 share groups with the most.",
+                        "Ready for a worker or unexamined, for the 20 share groups with the most.",
+                        "group",
+                        row.name()));
+        largest(all.queues(), Inventory.QueueRow::unexamined)
+                .forEach(row -> out.gauge(
+                        "quire.queue.unexamined.messages",
+                        row.unexamined(),
+                        "Counted as waiting, though their timestamps may lie ahead, for the 20 share groups with the most.",
                         "group",
                         row.name()));
         largest(all.queues(), Inventory.QueueRow::parked)

@@ -17,7 +17,9 @@ function askToReset({ name, topics }) {
   const partition = element('input', { name: 'partition', type: 'number', min: 0, placeholder: 'All' });
   askToChange({
     title: `Reset the offsets of ${name}`,
-    explanation: 'Moving back has its consumers read messages again. Moving forward skips messages.',
+    explanation: name.endsWith('-redrive')
+      ? "If this is a queue's record of redrives, moving back has the next redrive write its dead letters again, though they were redriven before. Moving forward skips letters."
+      : 'Moving back has its consumers read messages again. Moving forward skips messages.',
     fields: [position.fields, labelled('Topic', topic), labelled('Partition', partition)],
     verb: 'Reset offsets',
     async act(isDryRun) {

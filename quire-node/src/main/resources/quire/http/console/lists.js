@@ -1,6 +1,6 @@
 // The lists of tenants, topics, groups and queues.
 import { api } from './api.js';
-import { badge, box, code, element, empty, faint, notice, size } from './page.js';
+import { badge, box, code, count, element, empty, faint, notice, size } from './page.js';
 import { panel } from './panel.js';
 import { addressOf, here, link, linkTo, whenTyped } from './place.js';
 import { numeric, pagedTable } from './table.js';
@@ -8,6 +8,9 @@ import { numeric, pagedTable } from './table.js';
 const TOPICS_SHOWN = 3;
 
 export const stateBadge = state => badge(state.replaceAll('-', ' '), { stable: 'good', empty: '' }[state] ?? 'warning');
+
+// Messages whose timestamps haven't been read count as waiting.
+export const waitingColumn = { ...numeric('Waiting', 'waiting'), cell: row => `${row.unexamined > 0 ? 'At most ' : ''}${count(row.waiting)}` };
 
 const named = view => ({ title: 'Name', key: 'name', cell: row => linkTo(view, row.name) });
 
@@ -36,8 +39,8 @@ const KINDS = {
   },
   queues: {
     sort: '-waiting',
-    columns: [named('queue'), reads, numeric('Workers', 'workers'), numeric('Waiting', 'waiting'), numeric('In flight', 'inFlight'),
-      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead', 'dead')],
+    columns: [named('queue'), reads, numeric('Workers', 'workers'), waitingColumn, numeric('In flight', 'inFlight'),
+      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead so far', 'dead')],
     advice: () => 'A queue appears once a worker joins a share group.',
   },
 };

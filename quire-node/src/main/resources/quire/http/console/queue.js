@@ -1,6 +1,7 @@
 // One share group's queues, and redriving its dead letters.
 import { api, order } from './api.js';
 import { askToChange } from './dialog.js';
+import { waitingColumn } from './lists.js';
 import { badge, box, button, count, counted, duration, element, empty, faint, figures, labelled, notice } from './page.js';
 import { panel } from './panel.js';
 import { here, linkTo } from './place.js';
@@ -10,10 +11,12 @@ const age = seconds => seconds < 0 ? '–' : duration(seconds);
 
 const COLUMNS = [
   { title: 'Topic', cell: row => box('line', linkTo('topic', row.topic), row.problem && badge(`held up: ${row.problem}`, 'bad')) },
-  numeric('Partition', 'partition'), numeric('Waiting', 'waiting'), numeric('In flight', 'inFlight'), numeric('Delayed', 'delayed'),
-  numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead', 'dead'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
+  numeric('Partition', 'partition'), waitingColumn, numeric('In flight', 'inFlight'), numeric('Delayed', 'delayed'),
+  numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead so far', 'dead'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
   numeric('Oldest', 'oldestSeconds', age),
 ];
+
+const toRedrive = ({ mostToRedrive }) => mostToRedrive == null ? {} : { 'To redrive': mostToRedrive === 0 ? 'None' : `At most ${count(mostToRedrive)}` };
 
 function askToRedrive({ name, deadLetterTopic }) {
   const most = element('input', { name: 'count', type: 'number', min: 1, placeholder: 'All' });
@@ -46,8 +49,8 @@ function describe(queue, mayChange) {
   const redrive = mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' });
   return [
     hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
-    figures({ Waiting: count(total.waiting), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
-      'Dead so far': count(total.dead), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
+    figures({ Waiting: waitingColumn.cell(total), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
+      'Dead so far': count(total.dead), ...toRedrive(queue), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
     deadLetterTopic === '' && faint('It has no dead-letter topic, so rejected messages are dropped. Those that fail keep coming, or are parked once they reach its limit on deliveries.'),
     deadLetterTopic === '' && total.parked > 0 && box('line', redrive, faint(`Parked: ${counted(total.parked, 'message')}.`)),
     deadLetterTopic && box('line', redrive, faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),

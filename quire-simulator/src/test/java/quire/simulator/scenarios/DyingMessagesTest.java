@@ -170,6 +170,4 @@ class DyingMessagesTest extends QueueStory {
         cluster.administer(new TenantCommand.SetQuotas(jobs.topic().tenant(), Map.of(Quota.STORED_BYTES, bytes)));
         cluster.runFor(ofSeconds(1));
     }
-
-
 }

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.Build;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.feature.queues.delivery.Acknowledgement.Type.ACCEPT;
@@ -9,12 +8,10 @@ import static quire.feature.queues.delivery.Acknowledgement.Type.RELEASE;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueService;
 import quire.feature.queues.QueueStatus;
@@ -22,7 +19,7 @@ import quire.feature.queues.QueueWorker;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Totals;
 import quire.model.metadata.AdminCommand;
-import quire.model.metadata.Topic;
+import quire.model.metadata.Build;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -170,7 +167,10 @@ class ParkedMessagesTest extends QueueStory {
             say(before, taken.size(), ACCEPT);
         }
 
-        assertThat(taken).isEqualTo(IntStream.range(0, 12_000).mapToObj(offset -> offset + "#1").toList());
+        assertThat(taken)
+                .isEqualTo(IntStream.range(0, 12_000)
+                        .mapToObj(offset -> offset + "#1")
+                        .toList());
     }
 
     @Test

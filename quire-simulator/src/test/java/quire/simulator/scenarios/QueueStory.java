@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.Topic;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
@@ -23,6 +23,7 @@ import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.TenantId;
+import quire.model.metadata.Topic;
 import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedPartition;
@@ -32,6 +33,8 @@ abstract class QueueStory {
     SimulatedCluster cluster;
     SimulatedPartition jobs;
     QueueWorker worker = new QueueWorker("g", "member");
+    LongUnaryOperator timestampAt = _ -> 0;
+    int reads;
 
     QueueStory() {
         startOn(SimulatedCluster.withNodes(4));
@@ -44,7 +47,7 @@ abstract class QueueStory {
         assertThat(order("g", 1, QueueOrder.Verb.START).result()).isEqualTo(QueueResult.OK);
     }
 
-    /** No message is delayed, and a letter's text lists its messages' offsets. */
+    /** A letter's text lists its messages' offsets. */
     final class Host implements QueueHost {
         @Override
         public Executor parser() {
@@ -53,13 +56,15 @@ abstract class QueueStory {
 
         @Override
         public long wallMillis() {
-            return 1;
+            return 1 + cluster.elapsed().toMillis();
         }
 
         @Override
         public Timestamps timestampsOf(String tenant, long partitionId, List<BatchBytes> batches, long fromOffset) {
             var timestamps = new Timestamps();
-            LongStream.range(fromOffset, batches.getLast().endOffset()).forEach(offset -> timestamps.add(offset, 0));
+            LongStream.range(fromOffset, batches.getLast().endOffset())
+                    .forEach(offset -> timestamps.add(offset, timestampAt.applyAsLong(offset)));
+            reads++;
             return timestamps;
         }
 

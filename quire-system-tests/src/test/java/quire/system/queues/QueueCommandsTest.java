@@ -2,12 +2,12 @@ package quire.system.queues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
-import java.io.IOException;
 import quire.system.Await;
 
 /** What {@code quire queue} shows of a queue, and does to it. */
@@ -20,7 +20,10 @@ class QueueCommandsTest extends TenantWithQueues {
 
         try (var workers = workers("limited", AcknowledgeType.RELEASE)) {
             workers.awaitAll(jobs);
-            Await.until("they are parked", PATIENCE, () -> listed("limited", "PARKED").equals("3"));
+            Await.until(
+                    "they are parked",
+                    PATIENCE,
+                    () -> listed("limited", "PARKED").equals("3"));
         }
         assertThat(listed("limited", "DROPPED")).isEqualTo("0");
 
@@ -34,6 +37,39 @@ class QueueCommandsTest extends TenantWithQueues {
             workers.awaitAll(jobs);
             assertThat(workers.values()).isEqualTo(jobs);
         }
+    }
+
+    @Test
+    void delayedJobsDoNotCountAsWaitingThoughNoWorkerRuns() throws Exception {
+        createQueue("later", "share.delayed.delivery.enable", "true");
+        producer.send(new ProducerRecord<>("later", "first"));
+        try (var workers = workers("later", AcknowledgeType.ACCEPT)) {
+            workers.awaitAll(List.of("first"));
+        }
+
+        long due = System.currentTimeMillis() + 1_800_000;
+        numbered(1000).forEach(job -> producer.send(new ProducerRecord<>("later", null, due, null, job)));
+        producer.flush();
+
+        Await.until(
+                "all are counted", PATIENCE, () -> listed("later", "DELAYED").equals("1000"));
+        assertThat(listed("later", "WAITING")).isEqualTo("0");
+    }
+
+    @Test
+    void lettersThatWereRedrivenAwaitNoRedrive() throws Exception {
+        createQueue("refused-dead");
+        createQueue("refused", "errors.deadletterqueue.topic.name", "refused-dead");
+        numbered(3).forEach(job -> producer.send(new ProducerRecord<>("refused", job)));
+        try (var _ = workers("refused", AcknowledgeType.REJECT)) {
+            Await.until(
+                    "they are dead", PATIENCE, () -> listed("refused", "DEAD").equals("3"));
+        }
+        assertThat(quire("describe refused")).contains("Dead letters: 3 so far, and at most 3 to redrive.");
+
+        quire("redrive refused");
+
+        assertThat(quire("describe refused")).contains("Dead letters: 3 so far, and none to redrive.");
     }
 
     private StockWorkers workers(String name, AcknowledgeType verdict) {

@@ -1,7 +1,5 @@
 package quire.feature.queues.delivery;
 
-import quire.feature.queues.state.OffsetMap;
-import java.util.function.BiFunction;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
@@ -11,10 +9,12 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import quire.feature.queues.state.Bundle;
 import quire.feature.queues.state.Bundles;
 import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 
 /** Messages that wait in {@link Bundle}s. In the row they stop being ranges as they join, and are admitted again as they leave. */
@@ -94,7 +94,9 @@ final class BundleLine {
     }
 
     private static List<Range> rangesOf(List<OffsetMap.Run<Range>> runs) {
-        return runs.stream().map(run -> run.value().between(run.from(), run.to())).toList();
+        return runs.stream()
+                .map(run -> run.value().between(run.from(), run.to()))
+                .toList();
     }
 
     private List<Range> readmit(List<Range> taken) {

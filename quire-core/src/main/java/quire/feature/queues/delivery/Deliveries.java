@@ -1,10 +1,10 @@
 package quire.feature.queues.delivery;
 
-import quire.feature.queues.state.Bundle;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import quire.feature.queues.delivery.Locks.Lock;
+import quire.feature.queues.state.Bundle;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
@@ -130,7 +130,8 @@ public final class Deliveries {
     /** See {@link QueueState#weightOf}. */
     public long weight(String group) {
         long loose = unfinishedCount() - failing.line.bundles.count() - dying.line.bundles.count();
-        return QueueState.weightOf(group, loose, delays, failing.line.bundles.weight() + dying.line.bundles.weight()) + parked.weight();
+        return QueueState.weightOf(group, loose, delays, failing.line.bundles.weight() + dying.line.bundles.weight())
+                + parked.weight();
     }
 
     /** Puts the messages that keep failing into bundles, if they are many. */

@@ -1,9 +1,9 @@
 package quire.feature.queues.delivery;
 
-import quire.feature.queues.state.Bundle;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.state.Bundle;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 

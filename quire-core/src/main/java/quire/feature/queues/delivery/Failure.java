@@ -35,7 +35,9 @@ enum Failure {
         int deliveries = run.value().deliveries();
         boolean mayBeUnread = isSilent() && settings.isLastAfter(deliveries - 1);
         boolean counts = !mayBeUnread || run.value().lease().isIsolated();
-        if (counts && settings.isLast(deliveries) && !(mayBeUnread && this == CLOSED && hasSpareAfter(deliveries, settings))) {
+        if (counts
+                && settings.isLast(deliveries)
+                && !(mayBeUnread && this == CLOSED && hasSpareAfter(deliveries, settings))) {
             return new Range(run.from(), run.to(), Fate.EXHAUSTED, deliveries, 0);
         }
         long backoffMillis =

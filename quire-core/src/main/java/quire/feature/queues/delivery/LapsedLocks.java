@@ -25,7 +25,11 @@ final class LapsedLocks {
                 ? List.of()
                 : lapsed.removeIf(lock -> lock.lease().isHeldBy(worker)).stream()
                         .map(run -> new Range(
-                                run.from(), run.to(), Fate.EXHAUSTED, run.value().deliveries(), 0))
+                                run.from(),
+                                run.to(),
+                                Fate.EXHAUSTED,
+                                run.value().deliveries(),
+                                0))
                         .toList();
     }
 }

@@ -44,10 +44,8 @@ public final class ParkedMessages {
         if (settings.isLast(fewestDeliveries) || line.bundles.isEmpty()) {
             return Stream.empty();
         }
-        fewestDeliveries = line.bundles.all().stream()
-                .mapToInt(Bundle::parkedAfter)
-                .min()
-                .orElseThrow();
+        fewestDeliveries =
+                line.bundles.all().stream().mapToInt(Bundle::parkedAfter).min().orElseThrow();
         return line.bundles.all().stream().filter(bundle -> !settings.isLast(bundle.parkedAfter()));
     }
 

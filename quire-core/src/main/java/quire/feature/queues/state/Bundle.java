@@ -1,6 +1,5 @@
 package quire.feature.queues.state;
 
-import quire.model.codec.Since;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +12,7 @@ import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 
 /**
  * Unfinished messages that may stay so for long, in a few bits each. Each keeps its fate and its count of deliveries, and they share one due time.
@@ -33,7 +33,16 @@ import quire.model.codec.ByteWriter;
  * @param parkedAfter if so, the deliveries that each has had, in place of what the bytes say. A redrive makes it 0.
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Bundle(long number, boolean isDying, long from, long to, int count, long dueMillis, byte[] bytes, @Since(3) boolean isParked, @Since(3) int parkedAfter) {
+public record Bundle(
+        long number,
+        boolean isDying,
+        long from,
+        long to,
+        int count,
+        long dueMillis,
+        byte[] bytes,
+        @Since(3) boolean isParked,
+        @Since(3) int parkedAfter) {
     public static final int MAX_MESSAGES = 2048;
 
     private static final int BYTES = 96;
@@ -54,7 +63,15 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
         Range first = ranges.getFirst();
         byte[] bytes = filter(out.toArray(), DeflaterInputStream::new);
         return new Bundle(
-                number, first.fate().isDying(), first.from(), end, (int) Range.countOf(ranges), dueMillis, bytes, false, 0);
+                number,
+                first.fate().isDying(),
+                first.from(),
+                end,
+                (int) Range.countOf(ranges),
+                dueMillis,
+                bytes,
+                false,
+                0);
     }
 
     /** @param ranges in order, and all exhausted after the same number of deliveries */
@@ -107,7 +124,9 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
             return this;
         }
         List<Range> kept = cut(Math.max(from, start), Math.min(to, end), count).ranges();
-        return kept.isEmpty() ? emptied() : cut(kept.getFirst().from(), kept.getLast().to(), (int) Range.countOf(kept));
+        return kept.isEmpty()
+                ? emptied()
+                : cut(kept.getFirst().from(), kept.getLast().to(), (int) Range.countOf(kept));
     }
 
     private Bundle cut(long start, long end, int left) {
@@ -130,11 +149,22 @@ public record Bundle(long number, boolean isDying, long from, long to, int count
                 .int64(to)
                 .int32(count)
                 .int64(dueMillis)
-                .bytes(bytes).bool(isParked).int32(parkedAfter);
+                .bytes(bytes)
+                .bool(isParked)
+                .int32(parkedAfter);
     }
 
     static Bundle read(ByteReader in) {
-        return new Bundle(in.int64(), in.bool(), in.int64(), in.int64(), in.int32(), in.int64(), in.bytes(), in.bool(), in.int32());
+        return new Bundle(
+                in.int64(),
+                in.bool(),
+                in.int64(),
+                in.int64(),
+                in.int32(),
+                in.int64(),
+                in.bytes(),
+                in.bool(),
+                in.int32());
     }
 
     @Override

@@ -58,7 +58,8 @@ public final class QueueState {
     }
 
     public long weight() {
-        return weightOf(group, unfinished.count(), delays, bundles.weight() - bundles.parkedWeight()) + bundles.parkedWeight();
+        return weightOf(group, unfinished.count(), delays, bundles.weight() - bundles.parkedWeight())
+                + bundles.parkedWeight();
     }
 
     public String group() {

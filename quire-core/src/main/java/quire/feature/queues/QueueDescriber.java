@@ -1,0 +1,107 @@
+package quire.feature.queues;
+
+import static quire.model.WatchedFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quire.feature.queues.delivery.Deliveries;
+import quire.feature.queues.state.QueueState;
+import quire.feature.queues.state.Stretch;
+import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
+import quire.spi.PieceView;
+
+/** Counts one queue's messages on its leader, whether or not it is active. */
+record QueueDescriber(LedQueues led, String group, Route route) {
+    /**
+     * Only a read tells which new messages of a queue with delayed delivery are due. What it finds is saved, so asking again costs
+     * nothing until more are written or fall due.
+     *
+     * @param patienceMillis for such reads. They go on afterwards.
+     */
+    CompletableFuture<QueueStatus> describe(long patienceMillis) {
+        if (!(led.committed().find(route.pieceId(), group) instanceof QueueState state
+                && led.piece(route.pieceId()) instanceof PieceView piece)) {
+            return completedFuture(QueueStatus.bare(route.partitionId(), QueueResult.NO_QUEUE));
+        }
+        Deliveries queue = deliveriesOf(state, piece);
+        // Any update would tell compaction that the queue has a worker again.
+        if (unexamined(queue, piece) == 0
+                || state.isUnattended()
+                || DelayReader.roomForCounting(led.budget, Topic.tenantOf(group), queue) <= 0) {
+            return completedFuture(statusOf(state, queue, piece));
+        }
+        ActiveQueue reader = led.activate(route, state);
+        return reader.delayReader().count(patienceMillis).thenApply(_ -> statusOf(state, reader.deliveries, piece));
+    }
+
+    private @Nullable ActiveQueue active() {
+        return led.find(route.pieceId(), group);
+    }
+
+    private Deliveries deliveriesOf(QueueState state, PieceView piece) {
+        if (active() instanceof ActiveQueue active) {
+            active.refresh();
+            return active.deliveries;
+        }
+        var idle = new Deliveries(state.row(), led.settingsOf(group), led.nowMillis());
+        idle.expireBefore(piece.firstRetainedOffset());
+        return idle;
+    }
+
+    private QueueStatus statusOf(QueueState state, Deliveries queue, PieceView piece) {
+        long unread = unread(queue, piece);
+        return new QueueStatus(
+                route.partitionId(),
+                QueueResult.OK,
+                queue.startOffset(),
+                queue.readyCount() + queue.parked().revivedCount(queue.settings()) + unread,
+                queue.lockedCount(),
+                queue.waitingCount() + queue.delays().count() - dueInStretches(queue),
+                queue.dying().count(),
+                state.totals(),
+                0,
+                problemOf(queue),
+                0,
+                queue.parked().count(queue.settings()),
+                led.node.context.cluster().versions().allows(3) ? unexamined(queue, piece) : 0);
+    }
+
+    private long unexamined(Deliveries queue, PieceView piece) {
+        return queue.settings().delaysDelivery() ? unread(queue, piece) : 0;
+    }
+
+    private long unread(Deliveries queue, PieceView piece) {
+        return piece.piece().gaps().countOutside(queue.nextOffset(), piece.nextOffset()) + dueInStretches(queue);
+    }
+
+    /** Of a stretch that has fallen due, it is known only that some messages are. */
+    private long dueInStretches(Deliveries queue) {
+        long wallMillis = queue.settings().delaysDelivery() && led.node.host instanceof QueueHost host
+                ? host.wallMillis()
+                : Long.MAX_VALUE;
+        return queue.delays().stretches().stream()
+                .filter(stretch -> stretch.earliest() <= wallMillis)
+                .mapToLong(Stretch::count)
+                .sum();
+    }
+
+    private String problemOf(Deliveries queue) {
+        Stream<String> ofActive = active() instanceof ActiveQueue active ? active.problems() : Stream.empty();
+        return Stream.concat(ofActive, Stream.of(lackOfRoom(queue), queue.failures()))
+                .filter(reason -> !reason.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+
+    private String lackOfRoom(Deliveries queue) {
+        if (queue.usualReadyCount() > 0
+                || QueueBudget.roomFor(queue, led.budget.spareMessages(Topic.tenantOf(group), queue)) > 0) {
+            return "";
+        }
+        return queue.unfinishedCount() == 0
+                ? "new messages wait until its parked ones are redriven or expire"
+                : "new messages wait until some of its %d unfinished ones are done".formatted(queue.unfinishedCount());
+    }
+}

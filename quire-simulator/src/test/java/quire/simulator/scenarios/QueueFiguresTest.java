@@ -1,0 +1,103 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.feature.queues.delivery.Acknowledgement.Type.RELEASE;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quire.feature.queues.QueueService;
+import quire.feature.queues.QueueStatus;
+import quire.feature.queues.delivery.QueueSettings;
+
+/** What a leader says of queues that have no worker. */
+class QueueFiguresTest extends QueueStory {
+    private final long soonMillis = cluster.elapsed().plusMinutes(1).toMillis();
+    private final long lateMillis = cluster.elapsed().plusHours(1).toMillis();
+
+    QueueFiguresTest() {
+        desk().attach(new Host());
+    }
+
+    @Test
+    void jobsThatAreNotDueCountAsDelayed() {
+        configure(QueueSettings.DELAYS, "true");
+        timestampAt = offset -> offset % 10 == 0 ? 0 : lateMillis;
+        jobs.fill(97);
+
+        assertThat(figuresOf(describe())).containsExactly(10L, 90L, 0L);
+    }
+
+    @Test
+    void theInventoryCountsThemToo() {
+        configure(QueueSettings.DELAYS, "true");
+        timestampAt = _ -> lateMillis;
+
+        List<Map.Entry<String, QueueStatus>> all = cluster.await(service().describeAll(List.of(jobs.route())));
+
+        assertThat(figuresOf(all.getFirst().getValue())).containsExactly(0L, 3L, 0L);
+    }
+
+    @Test
+    void jobsThatHaveFallenDueCountAsWaiting() {
+        configure(QueueSettings.DELAYS, "true");
+        timestampAt = offset -> offset == 1 ? soonMillis : lateMillis;
+        assertThat(figuresOf(describe())).containsExactly(0L, 3L, 0L);
+
+        cluster.runFor(ofMinutes(2));
+
+        assertThat(figuresOf(describe())).containsExactly(1L, 2L, 0L);
+        assertThat(take(worker, 9)).containsExactly("1#1");
+    }
+
+    @Test
+    void nothingIsReadUntilSomebodyAsksAndThenOnlyOnce() {
+        configure(QueueSettings.DELAYS, "true");
+        timestampAt = _ -> lateMillis;
+        jobs.fill(10);
+        cluster.runFor(ofSeconds(5));
+        assertThat(reads).isZero();
+        describe();
+        cluster.runFor(ofSeconds(1));
+        reads = 0;
+
+        describe();
+
+        assertThat(reads).isZero();
+        assertThat(service().counters().activeQueues.sum()).isZero();
+    }
+
+    @Test
+    void behindAThousandThatAreDueTheCountSaysWhatItHasNotExamined() {
+        configure(QueueSettings.DELAYS, "true");
+        timestampAt = offset -> offset < 1500 ? 0 : lateMillis;
+        jobs.fill(1997);
+        describe();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(figuresOf(describe())).containsExactly(2000L, 0L, 2000L - 1024);
+        assertThat(service().counters().activeQueues.sum()).isZero();
+    }
+
+    @Test
+    void queueThatIsFullOfBackOffsSaysSo() {
+        configure(QueueSettings.BACKOFF_MS, "60000");
+        jobs.fill(4097);
+        take(worker, 4096);
+        say(0, 4096, RELEASE);
+        desk().leave(worker);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(describe().problem()).isEqualTo("new messages wait until some of its 4096 unfinished ones are done");
+    }
+
+    private QueueService service() {
+        return jobs.leader().broker().service(QueueService.class);
+    }
+
+    private static List<Long> figuresOf(QueueStatus status) {
+        return List.of(status.waiting(), status.delayed(), status.unexamined());
+    }
+}
