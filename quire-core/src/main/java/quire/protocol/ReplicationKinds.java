@@ -67,8 +67,9 @@ final class ReplicationKinds {
                             .int64(m.flushedEnd())
                             .int64(m.committedEnd())
                             .int64(m.round())
-                            .int64(m.headroom()),
-                    in -> new Ack(in.int32(), in.int32(), in.int64(), in.int64(), in.int64(), in.int64()))
+                            .int64(m.headroom())
+                            .int64(m.lastBytes()),
+                    in -> new Ack(in.int32(), in.int32(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64()))
             .add(
                     4,
                     TooFarBehind.class,

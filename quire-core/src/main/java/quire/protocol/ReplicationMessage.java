@@ -4,6 +4,7 @@ import java.util.List;
 import quire.model.Message;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.entry.Entry;
 import quire.model.metadata.Topology;
 
@@ -71,7 +72,14 @@ public sealed interface ReplicationMessage extends Message {
     }
 
     /** @param flushedEnd entries before this are the leader's, and on the follower's disk */
-    record Ack(int journal, int epoch, long flushedEnd, long committedEnd, long round, long headroom)
+    record Ack(
+            int journal,
+            int epoch,
+            long flushedEnd,
+            long committedEnd,
+            long round,
+            long headroom,
+            @Since(3) long lastBytes)
             implements ReplicationMessage {}
 
     /** The leader holds nothing before {@code start} in journal order, so the follower must copy partitions. */

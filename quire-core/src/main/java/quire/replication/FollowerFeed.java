@@ -103,6 +103,7 @@ final class FollowerFeed {
         progress.flushedEnd = Math.max(progress.flushedEnd, ack.flushedEnd());
         progress.round = Math.max(progress.round, ack.round());
         progress.headroom = ack.headroom();
+        progress.lastBytes = ack.lastBytes();
         progress.silentTicks = 0;
         knownCommittedEnd = Math.max(knownCommittedEnd, ack.committedEnd());
         while (!unflushed.isEmpty() && unflushed.getFirst().end() <= ack.flushedEnd()) {

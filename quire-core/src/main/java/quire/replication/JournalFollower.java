@@ -111,7 +111,9 @@ public final class JournalFollower {
 
     private void acknowledge() {
         acknowledgedEnd = flushedEnd();
-        node.send(leader, new Ack(journal, epoch, acknowledgedEnd, log.committedEnd(), round, node.headroom()));
+        node.send(
+                leader,
+                new Ack(journal, epoch, acknowledgedEnd, log.committedEnd(), round, node.headroom(), node.lastBytes()));
     }
 
     private long flushedEnd() {

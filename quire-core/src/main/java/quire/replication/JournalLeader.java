@@ -206,6 +206,16 @@ public final class JournalLeader {
         return least <= Headroom.FULL ? least : Math.max(least, second);
     }
 
+    /** See {@link ReplicationContext#lastBytes}. It is the least of the disks that make its {@link #headroom} what it is. */
+    public long lastBytes() {
+        long headroom = headroom();
+        return feeds.values().stream()
+                .map(feed -> feed.progress)
+                .filter(follower -> inSync.isAgreed(follower.member) && follower.headroom == headroom)
+                .mapToLong(follower -> follower.lastBytes)
+                .reduce(node.headroom() == headroom ? node.lastBytes() : Long.MAX_VALUE, Math::min);
+    }
+
     /** The nodes that are holding up a commit or a confirmation. */
     public List<Integer> awaitedNodes() {
         return inSync.awaited().stream()

@@ -9,6 +9,7 @@ final class ReplicaProgress {
     long flushedEnd;
     long round;
     long headroom = Headroom.AMPLE;
+    long lastBytes;
 
     /** Ticks for which it has owed an answer and given none. Neither this nor the next counts while its link is full. */
     int silentTicks;

@@ -12,6 +12,9 @@ public interface ReplicationContext extends Network {
     /** See {@link Headroom}. */
     long headroom();
 
+    /** What a full disk can still take for the sake of freeing space. It is 0 until every node can pass it on. */
+    long lastBytes();
+
     default boolean isDiskFull() {
         return headroom() <= Headroom.FULL;
     }

@@ -42,8 +42,8 @@ public interface Partitions {
     /**
      * Like a client's batch, it waits its tenant's turn and counts against the stored bytes. Completes on the engine thread.
      *
-     * @param mayOverdraw whether it may take its tenant up to twice its quota of those, and pass a suspension, and for a
-     *     little a full disk
+     * @param mayOverdraw whether it may take its tenant up to twice its quota of those, and pass a suspension, and use part
+     *     of what is left on a full disk
      */
     CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw);
 }

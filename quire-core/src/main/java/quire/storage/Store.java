@@ -100,6 +100,9 @@ public interface Store {
     /** See {@link Headroom}. */
     long headroom();
 
+    /** What a full disk can take before it is exhausted, or what an exhausted one can spare beside rewriting. Otherwise 0. */
+    long lastBytes();
+
     /** How many files of {@link #setAside} it has found or made. An operator may have deleted them since. Any thread may call it. */
     int givenUpFiles();
 

@@ -89,7 +89,7 @@ class FullLinkTest {
     private void carry(Member follower, int batches) {
         int node = follower.node();
         flushedEnd[node] = Math.min(sentEnd[node], flushedEnd[node] + batches);
-        leader.onMessage(follower, new ReplicationMessage.Ack(0, 1, flushedEnd[node], 0, 0, Headroom.AMPLE));
+        leader.onMessage(follower, new ReplicationMessage.Ack(0, 1, flushedEnd[node], 0, 0, Headroom.AMPLE, 0));
     }
 
     private JournalLeader lead() {
@@ -137,6 +137,11 @@ class FullLinkTest {
         @Override
         public Member self() {
             return LEADER;
+        }
+
+        @Override
+        public long lastBytes() {
+            return 0;
         }
 
         @Override

@@ -157,6 +157,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public long lastBytes() {
+        return store.lastBytes();
+    }
+
+    @Override
     public long headroom() {
         return store.headroom();
     }

@@ -61,9 +61,9 @@ public final class QuietReserve {
     }
 
     /** See {@link DiskOverdraft}. A tenant has one for each time of scarcity. */
-    public boolean tryOverdraw(String tenant, int bytes) {
+    public boolean tryOverdraw(String tenant, int bytes, long headroom, long lastBytes) {
         noteScarcity();
-        return overdrafts.computeIfAbsent(tenant, _ -> new DiskOverdraft()).tryTake(bytes);
+        return overdrafts.computeIfAbsent(tenant, _ -> new DiskOverdraft()).tryTake(bytes, headroom, lastBytes);
     }
 
     /** Whether most of what this node holds is the tenant's. It is counted once in each time of scarcity. */

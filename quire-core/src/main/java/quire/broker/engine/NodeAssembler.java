@@ -113,6 +113,7 @@ final class NodeAssembler {
                 detours,
                 contact,
                 () -> store.isStalled() ? Headroom.EXHAUSTED : store.headroom(),
+                () -> store.isStalled() || !cluster.versions().allows(3) ? 0 : store.lastBytes(),
                 telemetry);
         PeerCalls calls = messenger.calls();
         admin = new AdminCalls(cluster, messenger, host.engine(), host::elapsedNanos);

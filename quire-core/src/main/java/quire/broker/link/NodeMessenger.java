@@ -21,16 +21,23 @@ public final class NodeMessenger implements ReplicationContext {
     private final Network network;
     private final ControllerContact contact;
     private final LongSupplier headroom;
+    private final LongSupplier lastBytes;
     private final Telemetry telemetry;
     private final PeerCalls calls;
     private final Map<Integer, RejoinPace> rejoinPaces = new HashMap<>();
 
     public NodeMessenger(
-            Member self, Network network, ControllerContact contact, LongSupplier headroom, Telemetry telemetry) {
+            Member self,
+            Network network,
+            ControllerContact contact,
+            LongSupplier headroom,
+            LongSupplier lastBytes,
+            Telemetry telemetry) {
         this.self = self;
         this.network = network;
         this.contact = contact;
         this.headroom = headroom;
+        this.lastBytes = lastBytes;
         this.telemetry = telemetry;
         this.calls = new PeerCalls(self, this);
     }
@@ -74,6 +81,11 @@ public final class NodeMessenger implements ReplicationContext {
     @Override
     public Member self() {
         return self;
+    }
+
+    @Override
+    public long lastBytes() {
+        return lastBytes.getAsLong();
     }
 
     @Override

@@ -18,6 +18,7 @@ import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 import quire.partition.JournalState;
 import quire.protocol.StoredBytesMessage;
+import quire.replication.JournalLeader;
 import quire.spi.HeapRoom;
 import quire.spi.Inbox;
 import quire.spi.NodeService;
@@ -88,8 +89,8 @@ public final class SpaceAdmission implements NodeService {
                                 == StoredBytesQuota.Verdict.UNSURE);
     }
 
-    /** @param headroom of the journal's disks */
-    Outcome check(ProducedBatch write, int journal, long headroom) {
+    Outcome check(ProducedBatch write, int journal, JournalLeader disks) {
+        long headroom = disks.headroom();
         String tenant = write.topic().tenant();
 
         if (tenant.equals(Topic.GROUPS)) {
@@ -101,19 +102,26 @@ public final class SpaceAdmission implements NodeService {
         }
         boolean lacksRoom =
                 headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom));
-        if (lacksRoom
-                && !(mayOverdraw
-                        && headroom != Headroom.EXHAUSTED
-                        && reserve.tryOverdraw(tenant, write.batch().length()))) {
+        if (lacksRoom && !mayOverdraw) {
             return Outcome.DISK_FULL;
         }
+        Outcome outcome = checkHeapAndQuota(write, journal);
+        return outcome == Outcome.OK
+                        && lacksRoom
+                        && !reserve.tryOverdraw(tenant, write.batch().length(), headroom, disks.lastBytes())
+                ? Outcome.DISK_FULL
+                : outcome;
+    }
+
+    private Outcome checkHeapAndQuota(ProducedBatch write, int journal) {
+        String tenant = write.topic().tenant();
         if (lacksHeapFor(write, journal)) {
             return Outcome.HEAP_FULL;
         }
         return switch (quota.check(
                 tenant, write.route().partitionId(), write.batch().length())) {
             case FITS -> Outcome.OK;
-            case OVER -> mayOverdraw && quota.allowsOverdraft(tenant) ? Outcome.OK : Outcome.OVER_QUOTA;
+            case OVER -> write.retry().mayOverdraw() && quota.allowsOverdraft(tenant) ? Outcome.OK : Outcome.OVER_QUOTA;
             case UNSURE -> Outcome.UNAVAILABLE;
         };
     }

@@ -198,7 +198,7 @@ public final class WritePath {
 
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
     private void admitNew(ProducedBatch write, Sequencer.Verdict verdict, Sequencer.Sender sender) {
-        Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
+        Outcome space = spaceAdmission.check(write, journalId, log.leader());
         if (space == Outcome.OVER_QUOTA || space == Outcome.SUSPENDED || space == Outcome.HEAP_FULL) {
             spaceAdmission
                     .sync()
@@ -224,7 +224,7 @@ public final class WritePath {
 
     /** A batch that now fits is left to be sent again, since later ones have been judged without it. */
     private Outcome reconsider(ProducedBatch write) {
-        Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
+        Outcome space = spaceAdmission.check(write, journalId, log.leader());
         return space == Outcome.OK ? Outcome.UNAVAILABLE : space;
     }
 

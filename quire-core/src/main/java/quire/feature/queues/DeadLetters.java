@@ -12,6 +12,7 @@ import quire.feature.queues.delivery.DyingMessages;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.Range;
+import quire.model.Headroom;
 import quire.model.StepFailedException;
 import quire.model.Ticks;
 import quire.model.entry.Aborts;
@@ -61,6 +62,12 @@ final class DeadLetters {
     }
 
     void buryIfDue(PieceView piece) {
+        // The log takes none of a tenant's entries now, but retention can free nothing until these have committed.
+        if (queue.led.log().headroom() == Headroom.EXHAUSTED
+                && queue.deliveries.hasChanged()
+                && queue.committed.firstDyingOffset() < queue.overdueBefore) {
+            queue.writer.writeNow();
+        }
         if (isBurying || messages.count() == 0) {
             return;
         }

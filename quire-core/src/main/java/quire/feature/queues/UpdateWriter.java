@@ -54,7 +54,7 @@ final class UpdateWriter {
                 .thenAccept(write::finish);
     }
 
-    /** Without waiting for the tenant's turn, since the log is about to close for this queue. */
+    /** Without waiting for the tenant's turn, which may never come. */
     void writeNow() {
         if (isDue() && queue.led.log().isOpen()) {
             var write = new Write();

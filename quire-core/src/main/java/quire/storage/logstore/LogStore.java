@@ -246,6 +246,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long lastBytes() {
+        return gauge.lastBytes(log.endAddress());
+    }
+
+    @Override
     public long headroom() {
         return gauge.headroom(log.endAddress());
     }

@@ -15,7 +15,8 @@ import quire.storage.log.RetiredFiles;
  */
 public final class SpaceGauge {
     /** @param lowAt the log address at which space will be low, if nothing is freed; likewise the later ones */
-    private record Reading(long usedBytes, long freeBytes, long lowAt, long scarceAt, long fullAt, long exhaustedAt) {
+    private record Reading(
+            long usedBytes, long freeBytes, long lowAt, long scarceAt, long fullAt, long exhaustedAt, long spentAt) {
         Space at(long logAddress) {
             return logAddress >= fullAt ? Space.FULL : logAddress >= lowAt ? Space.LOW : Space.ENOUGH;
         }
@@ -29,7 +30,7 @@ public final class SpaceGauge {
     private final ReservedSpaceDisk reserve;
 
     private volatile Reading reading =
-            new Reading(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+            new Reading(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     private boolean hasRoomToSpare;
     private boolean hasAdjusted;
 
@@ -62,6 +63,15 @@ public final class SpaceGauge {
             return logAddress >= now.exhaustedAt ? Headroom.EXHAUSTED : Headroom.FULL;
         }
         return logAddress >= now.scarceAt ? now.fullAt - logAddress : Headroom.AMPLE;
+    }
+
+    /** See {@link quire.storage.Store#lastBytes}. It is 0 if the last reading is known to be wrong. */
+    public long lastBytes(long logAddress) {
+        Reading now = reading;
+        if (reserve.isDrawnOn() || logAddress < now.fullAt) {
+            return 0;
+        }
+        return Math.max(0, (logAddress < now.exhaustedAt ? now.exhaustedAt : now.spentAt) - logAddress);
     }
 
     /** How much more may be used before space is low. Negative if it is. */
@@ -121,7 +131,8 @@ public final class SpaceGauge {
                 logAddress + free - lowBelow,
                 logAddress + freeSoon - scarceBelow,
                 isFull ? 0 : logAddress + (wasFull ? free : freeSoon) - fullBelow,
-                logAddress + groupBytes);
+                logAddress + groupBytes,
+                logAddress + groupBytes + keptBytes / 2);
     }
 
     private int wantedPieces() {

@@ -8,7 +8,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -73,9 +72,6 @@ class DyingMessagesTest extends QueueStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Its letter has no room, and it may not go without one",
-            withExceptions = AssertionError.class)
     void retentionFreesDisksWhoseReserveIsGoneThoughAMessageAwaitsItsLetter() {
         SimulatedPartition letters = createLetters();
         cluster.nodes().forEach(node -> node.fillDisk(12_000));

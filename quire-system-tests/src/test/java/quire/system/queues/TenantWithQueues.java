@@ -35,6 +35,11 @@ abstract class TenantWithQueues {
     final KafkaProducer<String, String> producer;
 
     TenantWithQueues() {
+        this(Map.of());
+    }
+
+    TenantWithQueues(Map<String, Object> nodeSettings) {
+        nodeSettings.forEach(cluster::set);
         cluster.start();
         login = security.createTenants(List.of("acme")).getFirst();
         admin = Admin.create(security.settings(login));
