@@ -40,7 +40,7 @@ const KINDS = {
   queues: {
     sort: '-waiting',
     columns: [named('queue'), reads, numeric('Workers', 'workers'), waitingColumn, numeric('In flight', 'inFlight'),
-      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead so far', 'dead')],
+      numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Dead so far', 'dead'), numeric('Parked', 'parked')],
     advice: () => 'A queue appears once a worker joins a share group.',
   },
 };

@@ -12,7 +12,7 @@ const age = seconds => seconds < 0 ? '–' : duration(seconds);
 const COLUMNS = [
   { title: 'Topic', cell: row => box('line', linkTo('topic', row.topic), row.problem && badge(`held up: ${row.problem}`, 'bad')) },
   numeric('Partition', 'partition'), waitingColumn, numeric('In flight', 'inFlight'), numeric('Delayed', 'delayed'),
-  numeric('Dying', 'dying'), numeric('Parked', 'parked'), numeric('Dead so far', 'dead'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
+  numeric('Dying', 'dying'), numeric('Dead so far', 'dead'), numeric('Parked', 'parked'), numeric('Dropped', 'dropped'), numeric('Expired', 'expired'),
   numeric('Oldest', 'oldestSeconds', age),
 ];
 
