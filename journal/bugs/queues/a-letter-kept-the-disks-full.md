@@ -14,10 +14,27 @@ An independent test of the operator's tools filled the disks with a queue's back
 
 **Found later,** by an independent test of this fix. At first, what had expired was taken off the 2 MiB. But it stays on the disk until its file is freed, so 26 MiB of letters used up the reserve, and other tenants could commit no offsets. Nothing is taken off now.
 
-**Left.** No letter is written once the reserve is gone too, or beyond those 2 MiB, or at cluster version 1. DeleteRecords frees the space then.
+That left two cases: letters beyond those 2 MiB, and disks whose reserve is gone.
 
 **An attempt** at the 2 MiB is kept as [a patch](a-letter-kept-the-disks-full.patch). It renews them once the disk has really gained more than the letters took. With disks of 500 MB and one job in six rejected,
-the finder's script made room in two of three runs with it, and not in the one run without. Probably the first 2 MiB don't always free a file. That is too little evidence for a change that once let letters take the reserve, so it isn't applied.
-Where the reserve is gone, no fix is possible that keeps the promise of a letter: `DyingMessagesTest.retentionFreesDisksWhoseReserveIsGone…` is expected to fail.
+the finder's script made room in two of three runs with it, and not in the one run without. Probably the first 2 MiB don't always free a file. It also looked only at the leader's own disk.
 
-**Tests.** `DyingMessagesTest.letterPassesFullDisks…` and `letterPassesASuspension…`, and `DiskOverdraftTest`.
+## The second fix
+
+It keeps that patch's renewal, and sizes the overdraft by the room that is really left. A tenant's letters may come to half of what remains before the journal's disks reach their next stage: full, exhausted, or short of room for rewriting.
+By reckoning, that is about 15 MB on a scarce disk of 500 MB, and 100 MB on a large full one, against files of 64 MiB. Followers report that room in a new field of their acknowledgements.
+
+| option | verdict |
+|---|---|
+| A larger fixed amount | What frees a file on a large disk takes a small one's reserve |
+| Fixed bands of room in which letters pass | Other writers can leave a disk between two bands, where letters wait for good |
+| Take each gain off the letters | Free space wavers with every checkpoint, so letters that free nothing would creep down |
+| Half of the present room, renewed above the room at its beginning | **Chosen.** No number of tenants crosses into the next stage, but for their 2 MiB each |
+
+**A wrong guess.** The first fix said that no letter can be written once the reserve is gone. But "exhausted" only stops consumer groups, and what is kept then is for freeing space, as these letters are.
+The queue's own entries were refused too, so it now appends those that retention waits for as a trim is appended. The overdraft was also charged for letters that the quota then refused.
+
+**Left.** Retention still waits if the letters take more than it frees, as when every job dies or many groups each write their own; if one letter is larger than that share; or if the dead-letter topic is missing. Nothing can be freed then without
+giving up a letter, which DeleteRecords does. Until an upgrade is finalised, only scarce disks have the larger overdraft.
+
+**Tests.** `DyingMessagesTest.letterPassesFullDisks…` and `letterPassesASuspension…`, `retentionFreesDisksWhoseReserveIsGone…`, `DiskOverdraftTest`, and `LettersOnFullDisksTest` on real nodes.

@@ -231,6 +231,7 @@ class TenantConsoleTest {
         browser.awaitText("dialog", "would redrive 0 messages");
         browser.click("dialog button");
         browser.awaitText(".figures", "Waiting\\s+3");
+        browser.awaitText(".figures", "Dead so far\\s+3\\s+To redrive\\s+None");
         screenshot("queue");
         Await.until(
                 "the scrape has the queue",
