@@ -103,7 +103,7 @@ class StaleNodeTest {
 
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
-        var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs);
+        var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs, null);
         var own = new NodeStatusReport(
                 7,
                 0,

@@ -1,6 +1,7 @@
 package quire.broker;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quire.model.Histogram;
 import quire.model.metadata.CommitFloor;
 import quire.storage.Store;
@@ -13,6 +14,7 @@ import quire.storage.Store;
  * @param busiestTenants a bounded list, over the last few seconds
  * @param events the latest moves, and changes of leader and liveness, in the whole cluster, and this node's own, oldest first
  * @param hasLogs whether its disk has any journal's entries, though the controller may no longer count them as a replica
+ * @param ledWrites null from release 0.3.0
  */
 public record BrokerStatus(
         ServingState standing,
@@ -24,7 +26,8 @@ public record BrokerStatus(
         Moves moves,
         List<TenantLoad> busiestTenants,
         List<Event> events,
-        boolean hasLogs) {
+        boolean hasLogs,
+        @Nullable LedWrites ledWrites) {
     public enum Role {
         LEADER,
         /** Elected, but the start of its epoch isn't committed yet. */

@@ -204,7 +204,13 @@ final class ActiveController {
                 mover.onReady(from, ready);
                 decideSoon();
             }
-            case MoveMessage.WritersSeen seen -> mover.onWritersSeen(seen);
+            case MoveMessage.WritersSeen seen -> {
+                mover.onWritersSeen(seen);
+                // A client's Metadata request may be waiting for it.
+                if (!seen.fragile().isEmpty()) {
+                    decideSoon();
+                }
+            }
             case MoveMessage.CrowdedOut(int journal, List<Route> routes) -> {
                 if (journal < state.topology().journals().size()
                         && planner.isStoppedByFullDisks(journal, state.topology())) {

@@ -10,7 +10,7 @@ import quire.model.entry.BatchBytes;
  *     of its header as it was before its topic's settings changed it.
  * @param reusesSequences whether its client may give a stored batch's sequence to other messages, which are then appended
  * @param waitsForOriginal whether such messages are refused for now, since the stored batch may yet be sent again under it
- * @param isFragile whether a change of leader can make its client lose or reorder messages, even with idempotence
+ * @param isFragile whether a change of leader may harm its client, even with idempotence
  */
 public record RetryStyle(
         boolean restamps, long fingerprint, boolean reusesSequences, boolean waitsForOriginal, boolean isFragile) {

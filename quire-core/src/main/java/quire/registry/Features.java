@@ -4,6 +4,7 @@ import java.util.List;
 import quire.feature.compaction.CompactionFeature;
 import quire.feature.heap.HeapFeature;
 import quire.feature.moves.MovesFeature;
+import quire.feature.moves.PinRequests;
 import quire.feature.producers.ProducersFeature;
 import quire.feature.queues.QueuesFeature;
 import quire.feature.quotas.HoldingsExchange;
@@ -31,6 +32,7 @@ public final class Features {
             new PartitionTransactionsFeature(),
             new CompactionFeature(),
             new MovesFeature(), // messages 112 to 127
+            PinRequests::new,
             new QueuesFeature(), // messages 208 to 223
             new TransactionsFeature(), // messages 240 to 251
             new QuotasFeature(), // messages 144 to 151

@@ -8,6 +8,7 @@ import static quire.model.metadata.JournalKind.QUIET;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.controller.placement.PoolLayout;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 
 /** Balancing at full size, when some tenants' partitions must keep their leaders. */
@@ -109,6 +111,56 @@ class FragileTenantsTest {
 
         assertThat(leadersOf(cluster, 100, _ -> true)).isEqualTo(leaders);
         assertThat(cluster.journals(QUIET)).anyMatch(row -> row.replicas().contains(5));
+    }
+
+    @Test
+    void aLeadersReplicaStaysIfItsJournalIsPinnedWhileItIsCopied() {
+        var cluster = new ModelCluster(3, PoolLayout.of(30, 4), 1);
+        cluster.addNodes(3);
+        cluster.run(1);
+        cluster.addTenants(100);
+        cluster.addNodes(3);
+
+        pinWhenAHandoverIsDue(cluster, QUIET, 100);
+    }
+
+    @Test
+    void aHandoverFromALateNodeIsCalledOffIfItsJournalIsPinnedMeanwhile() {
+        var cluster = new ModelCluster(3, 600, 1);
+        cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
+        cluster.run(5);
+        cluster.traffic.narrow.add(1);
+
+        pinWhenAHandoverIsDue(cluster, HOT, 600);
+    }
+
+    private static void pinWhenAHandoverIsDue(ModelCluster cluster, JournalKind kind, int tenants) {
+        Predicate<JournalRow> isDue = row -> !row.keepsLeaderOf(row) && cluster.catalog.partitionsIn(row.id()) > 0;
+        for (int second = 0; cluster.journals(kind).stream().noneMatch(isDue); second++) {
+            assertThat(second).isLessThan(120);
+            cluster.run(1);
+        }
+        cluster.markFragile(_ -> true);
+        // Or it would be demoted, which is no balancing.
+        cluster.traffic.narrow.clear();
+        var leaders = leadersOf(cluster, tenants, _ -> true);
+
+        cluster.run(100);
+
+        assertThat(leadersOf(cluster, tenants, _ -> true)).isEqualTo(leaders);
+    }
+
+    @Test
+    void newTenantsAvoidANodeThatPinnedPartitionsMakeHot() {
+        var cluster = new ModelCluster(6, 120, 1);
+        cluster.markFragile(_ -> true);
+        cluster.traffic.heat(cluster.partitionsOf(0), 0, TRAFFIC);
+        cluster.run(10);
+        int hot = leadersOf(cluster, 1, _ -> true).getFirst();
+
+        cluster.addLaterTenants(60);
+
+        assertThat(leadersOf(cluster, 181, tenant -> tenant > 120)).isNotEmpty().doesNotContain(hot);
     }
 
     @ParameterizedTest

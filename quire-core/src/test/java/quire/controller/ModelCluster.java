@@ -127,6 +127,17 @@ final class ModelCluster {
         });
     }
 
+    /** Their numbers follow that of the group shards' topic. */
+    void addLaterTenants(int count) {
+        commit(pending -> {
+            var assigner = new PartitionAssigner(catalog, pending, pool);
+            for (long number = catalog.nextTopicNumber(); number < catalog.nextTopicNumber() + count; number++) {
+                var empty = new Topic("t" + (number - 1) + ".events", number, 0, 0, new int[0], Map.of());
+                pending.add(new Change.PutTopic(assigner.grow(empty, PER_TENANT, Stream.of())));
+            }
+        });
+    }
+
     /** Tenants are numbered from 0. */
     void markFragile(IntPredicate tenants) {
         commit(pending -> catalog.topics().stream()

@@ -29,6 +29,7 @@ import quire.broker.LedJournal;
 import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
+import quire.feature.moves.TopicPins;
 import quire.feature.producers.ActiveProducer;
 import quire.feature.producers.ActiveProducers;
 import quire.feature.queues.QueueDesk;
@@ -474,6 +475,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         return administer(List.copyOf(commands), timeoutMillis, cancellation);
     }
 
+    /** By default it records nothing. */
+    public volatile TopicPins pins = _ -> CompletableFuture.completedFuture(null);
+
     @Override
     public CompletableFuture<AdminResult> confirmRevocations(String tenant, long timeoutMillis) {
         return ask(() -> revocationsHeard);
@@ -481,6 +485,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public <S extends NodeService> S service(Class<S> type) {
+        if (type == TopicPins.class) {
+            return type.cast(pins);
+        }
         ActiveProducers listing = (_, most) -> ask(() -> producers.subList(0, Math.min(most, producers.size())));
         return type.cast(type == QueueDesk.class ? queues : type == TransactionDesk.class ? transactions : listing);
     }

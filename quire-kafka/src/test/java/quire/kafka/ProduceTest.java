@@ -415,6 +415,8 @@ class ProduceTest {
 
     @Test
     void anIdempotentSaramaIsAFragileWriter() {
+        client.send(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"), 3);
+        client.receive(ApiVersionsResponseData.class);
         assertThat(write(client, ORDERS, 0, idempotent(0))).isEqualTo(Errors.NONE);
         assertThat(node.broker.lastRetry.style().isFragile()).isFalse();
 

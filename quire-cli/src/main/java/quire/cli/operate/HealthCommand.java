@@ -10,6 +10,7 @@ import quire.cli.support.Output;
 import quire.cli.support.WaitOption;
 import quire.http.report.ClusterReport;
 import quire.http.report.NodeStatusReport;
+import quire.http.report.PinnedLoad;
 import quire.model.metadata.JournalRow;
 
 @Command(
@@ -67,6 +68,7 @@ public final class HealthCommand implements Callable<Integer> {
                         .forEach(warning -> text.append("\n  - warning: on node " + node.id() + ", " + warning));
             }
         }
+        PinnedLoad.warnings(cluster.nodes()).forEach(warning -> text.append("\n  - warning: " + warning));
         return text.toString();
     }
 }

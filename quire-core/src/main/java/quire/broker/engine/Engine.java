@@ -141,7 +141,12 @@ public final class Engine implements Broker {
 
     public BrokerStatus status() {
         return node.status.report(
-                node.cluster.topology(), node.cluster.audit(), node.journals.all(), node.quarantined, node.services);
+                node.cluster.topology(),
+                node.cluster.catalog(),
+                node.cluster.audit(),
+                node.journals.all(),
+                node.quarantined,
+                node.services);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import quire.broker.BrokerStatus;
+import quire.broker.LedWrites;
 import quire.broker.ServingState;
 import quire.broker.capacity.SpaceNotices;
 import quire.broker.journal.HostedJournal;
@@ -15,9 +16,11 @@ import quire.broker.status.MoveMonitor;
 import quire.broker.status.PreferredLeadershipWait;
 import quire.broker.status.Readiness;
 import quire.broker.status.Telemetry;
+import quire.model.metadata.Catalog;
 import quire.model.metadata.PieceAudit;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topology;
+import quire.protocol.NodeReport;
 import quire.spi.NodeService;
 import quire.storage.Store;
 
@@ -102,6 +105,7 @@ final class NodeStatusTracker implements NodeService {
 
     BrokerStatus report(
             Topology topology,
+            Catalog catalog,
             PieceAudit audit,
             Collection<HostedJournal> journals,
             QuarantinedReplicas quarantined,
@@ -137,6 +141,14 @@ final class NodeStatusTracker implements NodeService {
                 moves.report(),
                 telemetry.busiestTenants(),
                 telemetry.timeline().events(nanos.getAsLong()),
-                quarantined.hasAnyLog());
+                quarantined.hasAnyLog(),
+                LedWrites.of(loadsOf(journals), catalog));
+    }
+
+    private static List<NodeReport.Load> loadsOf(Collection<HostedJournal> journals) {
+        return journals.stream()
+                .flatMap(journal -> Stream.ofNullable(journal.roles().leading()))
+                .flatMap(leading -> Stream.ofNullable(leading.load()))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package quire.controller.placement;
 
+import java.util.Set;
 import quire.controller.commit.PendingCommit;
 import quire.controller.election.LeadershipLoad;
 import quire.model.metadata.Topology;
@@ -16,6 +17,9 @@ public interface BalancingPolicy extends LeadershipLoad {
 
     /** Ends a second of reports. Called before anything moves in that second. */
     void measure(Topology topology);
+
+    /** Those that lead more than their share in pinned partitions alone, as last measured. */
+    Set<Integer> nodesCrowdedByPins();
 
     /**
      * Called once a second while there are journals, after repair has had its turn.

@@ -36,6 +36,7 @@ public final class JournalPool {
 
     private final PoolLayout layout;
     private final Predicate<NodeInfo> isProven;
+    private Set<Integer> crowded = Set.of();
     private int lastWorkers;
     private int secondsUnchanged;
     private int secondsShort;
@@ -52,6 +53,15 @@ public final class JournalPool {
 
     PoolLayout layout() {
         return layout;
+    }
+
+    void noteCrowded(Set<Integer> nodes) {
+        crowded = nodes;
+    }
+
+    /** Whether its leader has more load than balancing can take away, so that new partitions are better born elsewhere. */
+    boolean isCrowded(JournalRow row) {
+        return crowded.contains(row.preferredLeader());
     }
 
     /** Called once a second. Gives the nodes that have joined their journals. */

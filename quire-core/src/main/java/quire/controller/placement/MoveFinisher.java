@@ -73,7 +73,7 @@ final class MoveFinisher {
     }
 
     /** Returns false if the journal can't do without that replica yet. */
-    private boolean drop(int node, JournalRow row, PendingCommit pending) {
+    boolean drop(int node, JournalRow row, PendingCommit pending) {
         List<Member> members =
                 row.inSync().stream().filter(member -> member.node() != node).toList();
         // A journal that is down to one copy must be able to give up a newcomer that will never be its second.

@@ -17,8 +17,12 @@ import quire.model.metadata.Topic;
 /**
  * Finds one commit's new partitions their journals. They are born together, so that a quiet tenant talks to one node: a
  * small topic in one journal, with its tenant's other topics, and a large one in groups on different nodes.
+ * They may turn out to be pinned there, so a large topic is divided evenly, and nodes that pinned load has made hot are avoided.
  */
 public final class PartitionAssigner {
+    /** Each group costs a quiet tenant another connection. */
+    private static final int SMALLEST_GROUP = 3;
+
     private final Catalog catalog;
     private final PendingCommit pending;
     private final JournalPool pool;
@@ -39,7 +43,7 @@ public final class PartitionAssigner {
         this.partitionCount = catalog.partitionCount();
         for (JournalRow row : pending.topology().journals()) {
             if (row.kind() == JournalKind.QUIET) {
-                count(row, catalog.partitionsIn(row.id()));
+                count(row, catalog.partitionsWithHome(row.id()));
                 if (!row.hasLeader() || pending.topology().inSyncNodes(row).size() < JournalRow.MIN_COPIES) {
                     stalled.add(row.id());
                 }
@@ -58,7 +62,7 @@ public final class PartitionAssigner {
             pool.addGroupJournals(pending, partitions);
             List<JournalRow> own = journalsOf(JournalKind.GROUPS);
             if (own.isEmpty()) {
-                spread(journals, had, 1);
+                spread(journals, had, partitions - had);
             } else {
                 IntStream.range(had, partitions)
                         .forEach(shard ->
@@ -67,10 +71,12 @@ public final class PartitionAssigner {
             return topic.withJournals(journals);
         }
         int home = had > 0 ? homeWithRoom(topic, partitions - had) : tenantsHome(topic, partitions, siblings);
-        if (home != JournalRow.NOBODY && !stalled.contains(home)) {
+        if (home != JournalRow.NOBODY
+                && !stalled.contains(home)
+                && !pool.isCrowded(pending.topology().journal(home))) {
             place(journals, had, partitions, pending.topology().journal(home));
         } else {
-            spread(journals, had, together);
+            spread(journals, had, groupsFor(partitions - had));
         }
         return topic.withJournals(journals);
     }
@@ -110,12 +116,24 @@ public final class PartitionAssigner {
         return catalog.routeOf(topic, index).home();
     }
 
+    /** Whoever asks for many partitions expects much traffic. So they go to more leaders, and to each equally often if they go round. */
+    private int groupsFor(int partitions) {
+        int fewest = Math.ceilDiv(partitions, together);
+        int leaders = (int) journalsOf(JournalKind.QUIET).stream()
+                .mapToInt(JournalRow::preferredLeader)
+                .distinct()
+                .count();
+        return fewest <= 1
+                ? fewest
+                : Math.min(Math.ceilDiv(partitions, SMALLEST_GROUP), Math.ceilDiv(fewest, leaders) * leaders);
+    }
+
     /** In groups of equal size, to the emptiest journals, and to each leader once before any twice. */
-    private void spread(int[] journals, int from, int groupSize) {
+    private void spread(int[] journals, int from, int groupCount) {
         List<JournalRow> quiet = journalsOf(JournalKind.QUIET);
         Int2IntOpenHashMap turns = new Int2IntOpenHashMap();
         int next = from;
-        for (int groups = Math.ceilDiv(journals.length - from, groupSize); groups > 0; groups--) {
+        for (int groups = groupCount; groups > 0; groups--) {
             JournalRow row = emptiest(quiet, turns);
             int end = next + Math.ceilDiv(journals.length - next, groups);
             place(journals, next, end, row);
@@ -134,9 +152,15 @@ public final class PartitionAssigner {
         }
         int order = turns.get(one.preferredLeader()) - turns.get(other.preferredLeader());
         if (order == 0) {
-            order = held.get(one.id()) - held.get(other.id());
+            order = fullness(one) - fullness(other);
         }
         return order != 0 ? order : led.get(one.preferredLeader()) - led.get(other.preferredLeader());
+    }
+
+    /** A crowded node is passed over only for so long, or topics that are created in bulk would all go to the others. */
+    private int fullness(JournalRow row) {
+        int partitions = held.get(row.id());
+        return pool.isCrowded(row) ? partitions + partitions / 8 + together : partitions;
     }
 
     private void place(int[] journals, int from, int to, JournalRow row) {

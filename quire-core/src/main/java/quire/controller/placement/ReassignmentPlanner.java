@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quire.controller.commit.PendingCommit;
 import quire.controller.membership.FailureDetector;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topology;
 import quire.protocol.ControlMessage.Yield;
 import quire.protocol.NodeReport;
@@ -18,12 +19,14 @@ public final class ReassignmentPlanner {
     private final PreferredLeaderRestorer restorer;
     private final DiskSpace space = new DiskSpace();
     private final ReplicaMover mover;
+    private final ElectiveHandovers elective;
 
     public ReassignmentPlanner(FailureDetector detector, JournalPool pool, BalancingPolicy policy) {
         this.pool = pool;
         this.policy = policy;
         this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf);
         this.mover = new ReplicaMover(detector, pool, space, policy::weightOf, policy::isPinned);
+        this.elective = new ElectiveHandovers(policy::isPinned);
     }
 
     public void report(int node, NodeReport report) {
@@ -40,6 +43,9 @@ public final class ReassignmentPlanner {
     public List<Yield> plan(PendingCommit pending) {
         pool.review(pending);
         policy.measure(pending.topology());
+        pool.noteCrowded(policy.nodesCrowdedByPins());
+        elective.callOffPinned(pending, mover);
+        List<JournalRow> before = List.copyOf(pending.journals());
         List<Yield> yields = new ArrayList<>(mover.advance(pending));
         // A share of nothing is not a number, and a node measured so would never again be found short of its own.
         if (pending.journals().isEmpty()) {
@@ -49,6 +55,7 @@ public final class ReassignmentPlanner {
         yields.addAll(restorer.handovers(pending.topology()));
         // Where new nodes get journals of their own, only a fault or a decommission makes the numbers uneven.
         policy.rebalance(pending, restorer.isCalm(), pool.layout().followsNodes());
+        elective.noteChoices(before, pending.topology());
         return yields;
     }
 

@@ -100,6 +100,13 @@ final class ReplicaMover {
         return yields;
     }
 
+    /** Keeps the replica that was to leave, if its node can keep it. */
+    void callOffUnlessNeeded(JournalRow row, PendingCommit pending) {
+        if (!finisher.mustLeave(pending.topology().node(row.leaving())) && space.hasRoom(row.leaving())) {
+            finisher.drop(row.newcomer(), row, pending);
+        }
+    }
+
     private void begin(PendingCommit pending, List<NodeInfo> trusted, Int2IntOpenHashMap arriving) {
         ReplicaPlacer placer =
                 new ReplicaPlacer(pending.topology(), pool.layout().width());

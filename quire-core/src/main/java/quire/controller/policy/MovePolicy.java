@@ -62,6 +62,7 @@ public final class MovePolicy implements BalancingPolicy {
     private final Set<Integer> perhapsOnlyLate = new HashSet<>();
 
     private final Map<Long, Long> keptUntil = new HashMap<>();
+    private Set<Integer> crowdedByPins = Set.of();
     private double meanJournalCost;
     private long handoffsAwaitedTick;
     private long tick;
@@ -115,12 +116,18 @@ public final class MovePolicy implements BalancingPolicy {
                 .orElse(0);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
+        crowdedByPins = loads.crowdedByPins(hot);
         health.noteLoads(
                 loads::carriedBy,
                 hot.stream()
                         .filter(loads::isOversized)
                         .map(one -> topology.journal(one.journal()))
                         .toList());
+    }
+
+    @Override
+    public Set<Integer> nodesCrowdedByPins() {
+        return crowdedByPins;
     }
 
     @Override

@@ -1,7 +1,10 @@
 package quire.controller.policy;
 
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import quire.controller.policy.LoadReports.Located;
@@ -51,6 +54,17 @@ final class NodeLoads {
     /** Whether it is a node's share or more by itself. */
     boolean isOversized(Located partition) {
         return shareOf(partition.cost()) >= 1;
+    }
+
+    /** The nodes that lead more than a share in pinned partitions alone. */
+    Set<Integer> crowdedByPins(List<Located> hot) {
+        Map<Integer, Double> pinned = new HashMap<>();
+        hot.stream()
+                .filter(Located::pinned)
+                .forEach(one -> pinned.merge(
+                        topology.journal(one.journal()).preferredLeader(), shareOf(one.cost()), Double::sum));
+        pinned.values().removeIf(shares -> shares <= 1);
+        return pinned.keySet();
     }
 
     /** The greater of what it leads and holds, with no handicap. */

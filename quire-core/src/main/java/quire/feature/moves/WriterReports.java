@@ -12,7 +12,7 @@ import quire.model.metadata.TopicWriters;
 
 /** Tells the controller of the kinds of writer that a replica has seen, until the catalog shows them. */
 final class WriterReports {
-    private static final int MOST_PER_MESSAGE = 1000;
+    static final int MOST_PER_MESSAGE = 1000;
 
     private final int journal;
     private final Catalog catalog;

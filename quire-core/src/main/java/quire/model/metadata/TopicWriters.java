@@ -3,17 +3,17 @@ package quire.model.metadata;
 import quire.model.codec.Coded;
 
 /**
- * What is known of the producers that have written to a topic. It covers the whole topic, since one {@code send} spans
- * partitions, and it is never taken back, since a producer that has gone quiet still has its old metadata.
+ * What is known of a topic's clients: those that have written to it, and the fragile ones that have read it or looked it up. It covers the whole topic,
+ * since one {@code send} spans partitions, and it is never taken back, since a client that has gone quiet still has its old metadata.
  */
 public enum TopicWriters implements Coded {
     /** The topic comes from a release that didn't record this, and hasn't been written to since. */
     UNKNOWN(0),
     /** Nobody has written to it. */
     NONE(1),
-    /** Each of them retries in order, and has its repeats recognised. */
+    /** Each of them is known to follow a move, and each writer has its repeats recognised. */
     IDEMPOTENT(2),
-    /** One of them may lose, repeat or reorder messages when a partition goes to another node. */
+    /** One of them may be harmed when a partition goes to another node. */
     FRAGILE(3);
 
     private final int code;

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quire.controller.commit.PendingCommit;
 import quire.controller.placement.JournalPool;
 import quire.controller.placement.PoolLayout;
@@ -91,8 +93,17 @@ class BornTogetherTest {
     void aLargeTopicStartsInEqualGroupsOnDifferentLeaders() {
         commit(editor -> create(editor, "acme.wide", 33));
 
-        assertThat(partitionsByLeader()).containsExactlyInAnyOrder(7L, 7L, 7L, 6L, 6L);
-        assertThat(journalsOf("acme.wide").stream().distinct()).hasSize(5);
+        assertThat(partitionsByLeader()).containsExactlyInAnyOrder(6L, 6L, 6L, 5L, 5L, 5L);
+        assertThat(journalsOf("acme.wide").stream().distinct()).hasSize(6);
+    }
+
+    /** Its clients may pin it, and then nothing evens it out later. */
+    @ParameterizedTest
+    @CsvSource({"9, 3, 3", "12, 4, 3", "18, 6, 3", "48, 6, 8", "60, 6, 10", "600, 6, 100"})
+    void aLargeTopicGivesItsLeadersEqualShares(int partitions, int leaders, long each) {
+        commit(editor -> create(editor, "acme.wide", partitions));
+
+        assertThat(partitionsByLeader()).hasSize(leaders).containsOnly(each);
     }
 
     @Test

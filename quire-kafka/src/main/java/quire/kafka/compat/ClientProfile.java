@@ -16,6 +16,7 @@ public enum ClientProfile {
     SARAMA,
     /** Nothing tells which, so only what holds for both applies. */
     KAFKAJS_OR_SARAMA,
+    BENCH,
     OTHER;
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
@@ -39,6 +40,9 @@ public enum ClientProfile {
             return JAVA;
         }
         String clientId = request.header().clientId();
+        if (software.isBench(clientId)) {
+            return BENCH;
+        }
         boolean hasNoLeaderEpoch = batch.length() >= BatchBytes.HEADER_BYTES && batch.leaderEpoch() == 0;
         if (hasNoLeaderEpoch && software.writesLikeLibrdkafka(request.version())) {
             return RENAMED_LIBRDKAFKA;
@@ -94,9 +98,9 @@ public enum ClientProfile {
         return this == KAFKAJS ? KAFKAJS_GAP_NANOS : 0;
     }
 
-    /** Whether a change of leader can make it lose or reorder messages, even with idempotence. Sarama's retries race its newer batches. */
+    /** Whether a change of leader may harm it even with idempotence. That is so for all but those that {@link ClientSoftware#followsMoves}. */
     public boolean isFragile() {
-        return this == KAFKAJS || this == SARAMA || this == KAFKAJS_OR_SARAMA;
+        return this != JAVA && this != LIBRDKAFKA && this != BENCH;
     }
 
     /**

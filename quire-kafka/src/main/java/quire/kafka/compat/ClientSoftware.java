@@ -2,6 +2,8 @@ package quire.kafka.compat;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * What a connection's greeting, its ApiVersions request, tells of its client. Only this class reads clients' names. Other code asks it
@@ -15,6 +17,9 @@ public final class ClientSoftware {
 
     /** Sarama gives it only if it is set to a recent version of Kafka. It is also its default client id. */
     private static final String SARAMA_NAME = "sarama";
+
+    /** The client id of {@code quire bench}, which greets only once. */
+    public static final String BENCH_ID = "quire-bench";
 
     private static final int NO_GREETING = -1;
     private static final int KAFKAJS_GREETING = 2;
@@ -103,6 +108,20 @@ public final class ClientSoftware {
         return name == Name.LIBRDKAFKA
                 || (mayBeLibrdkafka()
                         && (produceVersion == OLDER_LIBRDKAFKA_PRODUCE || produceVersion == NEWER_LIBRDKAFKA_PRODUCE));
+    }
+
+    /**
+     * Whether the client is known to come to no harm when a partition goes to another node, as long as it writes with idempotence. Each
+     * one here has a case in {@code MovingPartitionsTest}. Only Java's has been seen as a queue's worker.
+     */
+    boolean followsMoves(RequestHeader request) {
+        return name == Name.JAVA
+                || (name == Name.LIBRDKAFKA && request.apiKey() != ApiKeys.SHARE_FETCH)
+                || isBench(request.clientId());
+    }
+
+    boolean isBench(String clientId) {
+        return clientId.equals(BENCH_ID);
     }
 
     /** Whether a closed connection has it go on from its oldest unanswered message. Java sends its batches again in reverse. */

@@ -25,6 +25,7 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
+import quire.model.metadata.TopicWriters;
 import quire.spi.NodeService;
 import quire.spi.ReadBarrier;
 
@@ -33,7 +34,10 @@ final class StandInBroker implements Broker {
     private static final int PARTITIONS = 32;
     private static final Member SELF = new Member(1, 1, 1);
 
-    private final Topic topic = new Topic("warm.up", 1, 1, 0, new int[PARTITIONS], Map.of());
+    /** Pinned already, since there is no controller to ask. */
+    private final Topic topic =
+            new Topic("warm.up", 1, 1, 0, new int[PARTITIONS], Map.of()).withWriters(TopicWriters.FRAGILE);
+
     private final StandInJournal journal = new StandInJournal();
     private final ClusterState cluster = new ClusterState();
     private final ReadBarrier barrier =

@@ -175,7 +175,8 @@ public final class Scene {
                     moves,
                     List.of(),
                     List.of(),
-                    true);
+                    true,
+                    null);
             return new NodeStatusReport(
                     id, 0, List.of(), List.of(), engine, was.quorum(), was.storage(), was.reaches());
         });
@@ -208,7 +209,8 @@ public final class Scene {
                 NO_MOVES,
                 List.of(),
                 List.of(),
-                true);
+                true,
+                null);
         return new NodeStatusReport(
                 id,
                 0,

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.moves.TopicPins;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.JournalRow;
@@ -109,6 +112,45 @@ class FragileWriterTest {
         cluster.healAndSettle();
 
         assertThat(isMovedForBalance(first)).isFalse();
+        assertThat(first.topic().writers()).isEqualTo(TopicWriters.FRAGILE);
+    }
+
+    /** Whichever of the two wins, a client that is answered once the pin is done never meets a change. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 12, 20, 50})
+    void aPinThatRacesAMoveIsDoneOnlyWhenTheLeaderIsFinal(int millisAfterMove) {
+        first.produce(Attempt.Content.idempotent("order", 0, 0)).awaitAcknowledged();
+        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(2));
+        var asked = first.followers().getFirst().broker();
+        int target = elsewhere(first);
+        cluster.requestMoves(List.of(Move.of(first.route(), target).forBalance()));
+        cluster.runFor(ofMillis(millisAfterMove));
+
+        var told = asked.service(TopicPins.class)
+                .pin(first.topic())
+                .thenApply(
+                        _ -> asked.cluster().catalog().routeOf(first.topic(), 0).journal());
+        cluster.runFor(ofMillis(90));
+
+        assertThat(told).isDone();
+        assertThat(isMovedForBalance(first)).isFalse();
+        assertThat(told).isCompletedWithValue(first.journal());
+    }
+
+    @Test
+    void aPinThatNoControllerHearsHoldsNobodyUpAndIsAskedForAgain() {
+        cluster.healAndSettle();
+        cluster.network().hold(sent -> sent.message() instanceof MoveMessage.WritersSeen);
+        var done = first.leader().broker().service(TopicPins.class).pin(first.topic());
+        cluster.runFor(ofSeconds(1));
+        assertThat(done).isNotDone();
+        cluster.runFor(ofMillis(1200));
+        assertThat(done).isDone();
+
+        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(2));
+
         assertThat(first.topic().writers()).isEqualTo(TopicWriters.FRAGILE);
     }
 

@@ -14,6 +14,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.compat.ClientSoftware;
 
 /**
  * Sends Kafka requests to one node, whatever the cluster's metadata says of it.
@@ -28,6 +29,7 @@ public final class RawConnection implements AutoCloseable {
     private @Nullable Socket socket;
 
     private final int timeoutMillis;
+    private String clientId = "probe";
 
     public RawConnection(String host, int port) {
         this(host, port, TIMEOUT_MILLIS);
@@ -38,9 +40,15 @@ public final class RawConnection implements AutoCloseable {
         address = new InetSocketAddress(host, port);
     }
 
+    /** So that balancing goes on moving the partitions that it asks about. */
+    RawConnection pinningNothing() {
+        clientId = ClientSoftware.BENCH_ID;
+        return this;
+    }
+
     /** The node's answer, or nothing if it was silent or closed the connection. */
     public <R extends ApiMessage> Optional<R> ask(ApiMessage request, int version, R response) {
-        var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "probe", 0);
+        var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, 0);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
         try {
             if (socket == null) {

@@ -343,7 +343,7 @@ public final class Recorder implements AutoCloseable {
         groups.keySet().forEach(group -> questions.put(group, probe -> probe.groupOffsets(group, groupPartitions())));
         questions.forEach((topic, question) -> {
             String source = topic + "@node" + node.id();
-            var connection = new RawConnection(node.host(), node.port());
+            var connection = new RawConnection(node.host(), node.port()).pinningNothing();
             var probe = new Probe(session, connection, source, node.id());
             probesByQuestion.computeIfAbsent(topic, _ -> new ArrayList<>()).add(probe);
             session.spawn(source, () -> {

@@ -1,32 +1,45 @@
 package quire.system.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.LongSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.http.client.ApiClient;
 import quire.http.client.HttpAccess;
 import quire.http.report.MoveReport;
 import quire.model.metadata.Address;
 import quire.system.Await;
+import quire.system.Distribution;
+import quire.system.Processes;
 import quire.system.TestCluster;
 
 /** Stock clients write and read while their partitions go round the nodes. */
@@ -101,6 +114,61 @@ class MovingPartitionsTest {
                 Await.until(application + " has received everything", PATIENCE, application::hasReceivedAll);
             }
             applications.parallelStream().forEach(Application::stopConsumingHavingSeenExactlyWhatWasSent);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/usr/bin/python3", ".tools/librdkafka/bin/python"})
+    void idempotentLibrdkafkaWritesEachMessageOnceAndReadsThemInOrder(String interpreter) throws IOException {
+        Path python = Distribution.checkout().resolve(interpreter);
+        assumeTrue(Files.exists(python), "bin/install-clients installs a current librdkafka only with micromamba");
+        String topic = "acme.steady-" + python.getFileName();
+        CLUSTER.createTopic(topic, 1);
+        Path script = Distribution.checkout().resolve("quire-system-tests/src/test/resources/clients/steady.py");
+        Process client =
+                Processes.start(new ProcessBuilder(python.toString(), script.toString(), topic, CLUSTER.bootstrap())
+                        .redirectError(ProcessBuilder.Redirect.INHERIT));
+        try {
+            assertThat(client.inputReader(UTF_8).readLine()).isEqualTo("reading");
+            IntStream.range(0, MOVES).forEach(_ -> moveToNextNode(topic));
+            client.getOutputStream().close();
+
+            assertThat(client.inputReader(UTF_8).readLine()).isEqualTo("ok");
+        } finally {
+            client.destroyForcibly();
+        }
+    }
+
+    @Test
+    void theBenchmarkVerifiesEveryMessageAndPinsNothing() {
+        var run = CompletableFuture.supplyAsync(
+                () -> CLUSTER.quire(
+                        "bench",
+                        "--topic=moved",
+                        "--partitions=20",
+                        "--hot-partitions=5",
+                        "--rate=2000",
+                        "--warmup=0",
+                        "--duration=20"),
+                Thread::startVirtualThread);
+        // Its hot tenant's partitions are born together, so only balancing parts them.
+        Await.until("balancing has spread its partitions", PATIENCE, () -> leadersOf("hot0.moved") > 1);
+        moveToNextNode("hot0.moved");
+
+        run.join().checked();
+    }
+
+    private static long leadersOf(String topic) {
+        try (Admin admin = Admin.create(CLUSTER.clientSettings())) {
+            return admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+                    .flatMap(described -> described.partitions().stream())
+                    .map(TopicPartitionInfo::leader)
+                    .distinct()
+                    .count();
+        } catch (ExecutionException _) {
+            return 0;
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -63,7 +63,11 @@ public sealed interface MoveMessage extends JournalMessage {
         }
     }
 
-    /** The numbers of topics that have had such writers in this journal, which the catalog doesn't show yet. */
+    /**
+     * The numbers of topics that have had such clients, which the catalog doesn't show yet.
+     *
+     * @param journal where they wrote, or -1 for clients that have only looked up or read
+     */
     record WritersSeen(int journal, List<Long> fragile, List<Long> idempotent) implements MoveMessage, ToController {
         @Override
         public Lane lane() {

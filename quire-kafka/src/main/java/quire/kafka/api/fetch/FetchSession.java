@@ -17,6 +17,7 @@ import quire.kafka.acl.LoginRights;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ConsumerProfile;
+import quire.kafka.compat.FragileClients;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.ConnectionAllowance;
@@ -85,6 +86,8 @@ final class FetchSession implements Endpoint {
             return;
         }
         noteRack(request.rackId(), inFlight);
+        var _ = FragileClients.pinTopics(
+                inFlight, locator.broker(), request.topics(), topic -> locator.topic(topic.topic(), topic.topicId()));
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
         usesTopicIds = hasTopicIds;
         boolean affordable =

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.api.admin.TopicAdmin;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.compat.FragileClients;
 import quire.kafka.names.TopicNames;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
@@ -82,8 +84,8 @@ public final class MetadataApi implements Endpoint {
         // that none answers says what it last knew.
         CompletableFuture<Boolean> caughtUp = locator.broker().hasJustWoken() ? locator.sync() : locator.syncBriefly();
         return caughtUp.thenComposeAsync(
-                _ -> areKnown(wanted)
-                        ? describeKnown(inFlight, request, wanted)
+                isCurrent -> areKnown(wanted)
+                        ? oncePinned(inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted))
                         : describeForCertain(inFlight, request, wanted),
                 inFlight.context().executor());
     }
@@ -115,8 +117,21 @@ public final class MetadataApi implements Endpoint {
                                 : WatchedFuture.completedFuture(synced),
                         inFlight.context().executor())
                 .thenComposeAsync(
-                        certain -> reply(inFlight, request, wanted, certain),
+                        certain ->
+                                oncePinned(inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain)),
                         inFlight.context().executor());
+    }
+
+    /** A fragile client could otherwise be told of a leader that balancing changes before its first write or read. */
+    private CompletableFuture<MetadataResponseData> oncePinned(
+            InFlightRequest inFlight,
+            List<MetadataRequestTopic> wanted,
+            boolean hearsController,
+            Supplier<CompletableFuture<MetadataResponseData>> answer) {
+        CompletableFuture<Void> pinned = FragileClients.pinTopics(inFlight, locator.broker(), wanted, this::find);
+        return pinned.isDone() || !hearsController
+                ? answer.get()
+                : pinned.thenComposeAsync(_ -> answer.get(), inFlight.context().executor());
     }
 
     /** An id decides which topic is meant, whatever name stands beside it. */

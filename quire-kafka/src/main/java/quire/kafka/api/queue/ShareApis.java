@@ -19,6 +19,7 @@ import quire.feature.queues.QueueDesk;
 import quire.kafka.Caller;
 import quire.kafka.api.fetch.CursorAllowance;
 import quire.kafka.cluster.PartitionLocator;
+import quire.kafka.compat.FragileClients;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.Loop;
@@ -105,6 +106,8 @@ public final class ShareApis {
                 refuse(request.groupId(), view, call, new ShareFetchResponseData()::setErrorCode);
                 return;
             }
+            var _ = FragileClients.pinTopics(
+                    call, view.broker(), request.topics(), topic -> view.topic(null, topic.topicId()));
             ShareFetchCall fetch;
             try {
                 SentAcknowledgements acknowledgements = SentAcknowledgements.of(request);
