@@ -25,6 +25,8 @@ The known issue had only forgotten journals, in the middle of a move. But betwee
 - A sealed piece reported no list, so a history that ended in the middle of a move seemed to have no past. The highest piece in each journal now reports it, after lost metadata only.
 - Two histories can use the same epochs. So a piece whose messages the list no longer retains counts only if it was sealed at just the listed end, and has no later timestamp.
 
+**What it broke at first.** A restore uses the same audit, and its backups are of different moments, so it stopped to ask about pieces that an older backup still had. Three simulated schedules showed that. A restore now asks nothing.
+
 **Cost.** An old disk that brings back a piece with deleted messages looks like a fork, and the operator is asked. That happens in 3 of `RandomLossesTest`'s 20 seeds, each of which loses a journal and the metadata at once.
 That test now answers, and checks that one side gives up only deleted messages. A piece is given up whole, with what both histories share of it.
 

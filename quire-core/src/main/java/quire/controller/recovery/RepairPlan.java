@@ -15,8 +15,10 @@ import quire.model.entry.Handoff;
 import quire.model.entry.Payload.Hole;
 import quire.model.entry.Payload.Unlisting;
 import quire.model.entry.SealedPiece;
+import quire.model.metadata.AcceptedLosses;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalKind;
+import quire.model.metadata.Lineage;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
@@ -37,6 +39,7 @@ final class RepairPlan {
     private final Map<Long, HeldPiece> firstPieces;
     private final ForkChoices choices;
     private final boolean routesInDoubt;
+    private final boolean mayHaveForked;
     private final Map<Integer, PieceRepairs> repairs = new TreeMap<>();
     private final List<Route> routes = new ArrayList<>();
 
@@ -51,6 +54,19 @@ final class RepairPlan {
         this.topology = state.topology();
         this.reported = reported;
         this.routesInDoubt = state.audit().routesInDoubt();
+        this.mayHaveForked = routesInDoubt && !followsARestore(state);
+    }
+
+    /**
+     * Backups are of one history, though of different moments, and a restore states its own losses. It records a loss of metadata too, but
+     * not in a tenure's first commit, as an era does.
+     */
+    private static boolean followsARestore(ClusterState state) {
+        long version = state.acceptedLosses().versionOf(AcceptedLosses.METADATA);
+        List<Lineage.Tenure> tenures = state.lineage().tenures();
+        return !state.restoration().sources().isEmpty()
+                && tenures.getFirst().firstVersion() < version
+                && tenures.stream().noneMatch(tenure -> tenure.firstVersion() == version);
     }
 
     /** By journal. One with an empty list has only to report again. */
@@ -72,7 +88,7 @@ final class RepairPlan {
             return false;
         }
         HeldPiece routed = find(pieces, route.journal(), route.piece());
-        if (routesInDoubt && !hasOneHistory(route, routed, pieces)) {
+        if (mayHaveForked && !hasOneHistory(route, routed, pieces)) {
             return false;
         }
         if (routesInDoubt

@@ -54,6 +54,11 @@ public record AcceptedLosses(long offsetFloor, List<Loss> latest, boolean holdsD
         return latest.stream().anyMatch(loss -> topic.number() < loss.topicsBelow());
     }
 
+    /** Of the metadata that accepted the journal's last loss, or 0. */
+    public long versionOf(int journal) {
+        return lastOf(journal) instanceof Loss loss ? loss.version() : 0;
+    }
+
     private boolean follows(int journal, Route route, Topic topic) {
         return lastOf(journal) instanceof Loss loss && loss.follows(route, topic);
     }
