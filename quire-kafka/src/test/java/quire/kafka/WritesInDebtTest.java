@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.batch;
@@ -82,7 +83,7 @@ class WritesInDebtTest {
 
     private static boolean isLeftToWaitBeyondTheLargestAdvance() throws IOException {
         try (var node = new SecureServer();
-                RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
+                RawClient java = greetAsOlderJava(node)) {
             node.broker.createTopic(ORDERS, 1);
             node.setQuotas("acme", SCANT);
             for (String value : List.of("x".repeat(100_000), "x".repeat(500_000))) {
@@ -241,15 +242,15 @@ class WritesInDebtTest {
 
     @Test
     @ExpectedToFail(value = "An advance is at most 90 seconds' worth", withExceptions = AssertionError.class)
-    void javaIsAnsweredWithinItsTimeoutHoweverMuchItHasInFlight() throws IOException {
+    void olderJavaIsAnsweredWithinItsTimeoutHoweverMuchItHasInFlight() throws IOException {
         assertThat(isLeftToWaitBeyondTheLargestAdvance()).isFalse();
     }
 
     @Test
     @ExpectedToFail(value = "All that it has in flight is stored in advance", withExceptions = AssertionError.class)
-    void javaWithoutIdempotenceKeepsToItsRateOverAMinute() throws IOException {
+    void olderJavaWithoutIdempotenceKeepsToItsRateOverAMinute() throws IOException {
         try (var node = new SecureServer();
-                RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
+                RawClient java = greetAsOlderJava(node)) {
             node.broker.createTopic(ORDERS, 1);
             node.setQuotas("acme", SCANT);
             long began = System.nanoTime();
@@ -261,6 +262,108 @@ class WritesInDebtTest {
 
             long seconds = Math.max(60, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - began));
             assertThat(node.broker.storedBytes("acme") / seconds).isLessThanOrEqualTo(SCANT_RATE * 11 / 10);
+        }
+    }
+
+    /** Each message is a request of its own, and takes three times the producer's timeout to pay for. */
+    @Test
+    void javaWithoutIdempotenceKeepsToItsRateAndItsOrder() {
+        int bytes = 12_000;
+        List<String> values = IntStream.range(0, 6).mapToObj(i -> ("" + i).repeat(bytes)).toList();
+        Map<String, Object> settings = Map.of("enable.idempotence", false, "batch.size", 0, "request.timeout.ms", 1000);
+        try (var node = new TestServer();
+                var reader = new RawClient(node.port)) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            limit(node, SCANT);
+            var mostAhead = new LongAccumulator(Math::max, 0);
+            try (var producer = node.producer(settings)) {
+                producer.partitionsFor(ORDERS);
+                long began = System.nanoTime();
+                values.forEach(value -> producer.send(new ProducerRecord<>(ORDERS, value), (_, _) -> {
+                    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+                    mostAhead.accumulate(node.broker.storedBytes("acme") - SCANT_RATE * millis / 1000);
+                }));
+            }
+
+            // A second's worth may be spent at once, and one request may lead into debt.
+            assertThat(mostAhead.get()).isLessThan(SCANT_RATE + bytes + 1000);
+            assertThat(Requests.values(reader.call(Requests.fetch(orders, 0), FetchResponseData.class)))
+                    .isEqualTo(values);
+        }
+    }
+
+    @Test
+    void onlyTheFirstOfJavasWritesIsLetInEarlySinceItsAnswerGivesTheOthersTime() throws IOException {
+        try (var node = new SecureServer();
+                RawClient other = node.connectAs("acme");
+                RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
+            Topic orders = node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+
+            for (int i = 0; i < 5; i++) {
+                java.send(produce(ORDERS, 0, batch("x".repeat(70_000))).setTimeoutMs(1500), PRODUCE_BY_NAME);
+            }
+
+            assertThat(java.receive(ProduceResponseData.class).throttleTimeMs()).isGreaterThan(30_000);
+            assertThat(java.staysSilentFor(2000)).isTrue();
+            assertThat(node.broker.log(orders.partitionId(0)).nextOffset).isEqualTo(2);
+        }
+    }
+
+    /** As kafka-python does, which looks like kafkajs. */
+    @Test
+    void aClientThatWritesDuringItsThrottleTimeGetsNoMoreAdvances() throws IOException {
+        try (var node = new SecureServer();
+                RawClient client = node.connectAs("acme")) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            // The second may have crossed the first one's answer.
+            for (MemoryRecords records : List.of(WORTH_THE_LONGEST_DEBT, batch("in advance"))) {
+                client.send(produce(ORDERS, 0, records).setTimeoutMs(30_000), 7);
+                client.receive(ProduceResponseData.class);
+            }
+
+            client.send(produce(ORDERS, 0, batch("waits")).setTimeoutMs(30_000), 7);
+
+            assertThat(client.staysSilentFor(2500)).isTrue();
+        }
+    }
+
+    @Test
+    void aLightProducerDoesNotRepayAnotherOnesAdvance() throws IOException {
+        try (var node = new SecureServer();
+                RawClient other = node.connectAs("acme");
+                RawClient heavy = greetAsOlderJava(node);
+                RawClient light = greetAsOlderJava(node)) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+            heavy.send(produce(ORDERS, 0, batch("x".repeat(300_000))).setTimeoutMs(300), PRODUCE_BY_NAME);
+            assertThat(heavy.receive(ProduceResponseData.class).throttleTimeMs()).isGreaterThan(90_000);
+
+            light.send(produce(ORDERS, 0, batch("small")).setTimeoutMs(300), PRODUCE_BY_NAME);
+
+            assertThat(light.receive(ProduceResponseData.class).throttleTimeMs()).isBetween(1, 1000);
+        }
+    }
+
+    /** Or each further producer would bring its tenant another half of the rate. */
+    @Test
+    void producersThatRepayTogetherShareTheRate() throws IOException {
+        try (var node = new SecureServer();
+                RawClient other = node.connectAs("acme")) {
+            node.broker.createTopic(ORDERS, 1);
+            node.setQuotas("acme", SCANT);
+            Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
+
+            for (int repaying = 1; repaying <= 3; repaying++) {
+                try (RawClient java = greetAs(ClientSoftware.JAVA_NAME, node)) {
+                    java.send(produce(ORDERS, 0, batch("x".repeat(8000))).setTimeoutMs(30), PRODUCE_BY_NAME);
+                    assertThat(java.receive(ProduceResponseData.class).throttleTimeMs())
+                            .isBetween(repaying * 4000 - 1500, repaying * 4000 + 1000);
+                }
+            }
         }
     }
 
@@ -320,7 +423,17 @@ class WritesInDebtTest {
     }
 
     private static void greet(RawClient client, String software) {
-        client.send(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("4.0"), 3);
+        greet(client, software, "4.0");
+    }
+
+    private static RawClient greetAsOlderJava(SecureServer node) {
+        RawClient client = node.connectAs("acme");
+        greet(client, ClientSoftware.JAVA_NAME, "3.7.2");
+        return client;
+    }
+
+    private static void greet(RawClient client, String software, String release) {
+        client.send(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion(release), 3);
         client.receive(ApiVersionsResponseData.class);
     }
 

@@ -134,11 +134,16 @@ public final class ClientSoftware {
         return name == Name.JAVA || writesLikeLibrdkafka(produceVersion);
     }
 
-    /** Whether it is known to send nothing for as long as a reply to a write tells it. librdkafka doesn't. */
+    /** Whether it is expected to send nothing for as long as a reply to a write tells it. librdkafka doesn't, and kafka-python only looks as if it did. */
     public boolean keepsToThrottleTimes(int produceVersion) {
         return produceVersion >= FIRST_SELF_THROTTLING_PRODUCE
                 && (name == Name.JAVA
                         || (name == Name.NONE && produceVersion <= LAST_UNNAMED_PRODUCE && !mayBeLibrdkafka()));
+    }
+
+    /** Whether a reply's throttle time also puts off the timeouts of its unanswered requests. */
+    public boolean addsThrottleTimesToTimeouts() {
+        return name == Name.JAVA && isAtLeast(3, 8);
     }
 
     /** After how long it is likely to give up a write that names this timeout. */

@@ -129,7 +129,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         hangUps.bytesArrived();
         stalls.arrived(bytes.readableBytes());
-        throttle.age.arrived(bytes.readableBytes(), buffer.size() == 0 && hasAnsweredAll());
+        throttle.bytesArrived(bytes.readableBytes());
         buffer.add(bytes);
         startRequests();
     }

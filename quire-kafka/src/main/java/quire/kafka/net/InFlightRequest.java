@@ -261,6 +261,9 @@ public final class InFlightRequest {
         if (throttleMillis > 0) {
             ThrottleNotice.add(response, version, silenceMillis(throttleMillis));
             loop().counters.throttled.increment();
+            if (header.apiKey() == ApiKeys.PRODUCE) {
+                connection.throttle.noteThrottleTime(throttleMillis);
+            }
         }
         if (allowance().isTenants()) {
             var notes = new RefusalNotes(

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How long ago a connection's next request may have been sent. Nothing in a request tells, so it is taken to have queued
- * in the sockets for as long as those ahead of it have been waiting for debts.
+ * in the sockets for as long as those ahead of it have been waiting for debts. Time that its client doesn't count is left out.
  */
 final class QueueAge {
     /** After so long without a wait, the requests that had queued have all been read. */
@@ -24,6 +24,9 @@ final class QueueAge {
 
     private long bytesSinceMark;
 
+    /** The client counts no time before this against any request that is still to be answered. */
+    private long countedFromNanos = System.nanoTime();
+
     /** The next request has to wait, or still has to. */
     void beginWait() {
         if (isWaiting) {
@@ -34,9 +37,17 @@ final class QueueAge {
         waitBeganNanos = nowNanos;
         if (!hasQueue || nowNanos - waitEndedNanos > CALM_NANOS) {
             hasQueue = true;
-            sentAfterNanos = nowNanos;
+            sentAfterNanos = countedFromNanos - nowNanos > 0 ? countedFromNanos : nowNanos;
             mark(nowNanos);
         }
+    }
+
+    /** The client is about to add a throttle time to the timeouts of all that it has sent, and to send nothing for so long. */
+    void leaveOut(int throttleMillis) {
+        long nowNanos = System.nanoTime();
+        long nanos = TimeUnit.MILLISECONDS.toNanos(throttleMillis);
+        countedFromNanos = nowNanos + nanos;
+        sentAfterNanos = (sentAfterNanos - nowNanos < 0 ? sentAfterNanos : nowNanos) + nanos;
     }
 
     void endWait() {
@@ -51,7 +62,7 @@ final class QueueAge {
         hasQueue &= !hadAnsweredAll;
         bytesSinceMark += bytes;
         if (hasQueue && bytesSinceMark >= MAX_QUEUED_BYTES) {
-            sentAfterNanos = markNanos;
+            sentAfterNanos = markNanos - sentAfterNanos > 0 ? markNanos : sentAfterNanos;
             mark(System.nanoTime());
         }
     }

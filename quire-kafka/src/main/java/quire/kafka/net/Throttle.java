@@ -29,8 +29,8 @@ final class Throttle {
     /** What is kept of a write's timeout for its commit, and for those behind it: a third, up to so much. */
     private static final int COMMIT_MILLIS = 5000;
 
-    final QueueAge age = new QueueAge();
-
+    private final QueueAge age = new QueueAge();
+    private final ThrottleTimes throttleTimes = new ThrottleTimes(System.nanoTime());
     private final Connection connection;
     private final ConnectionAllowance allowance;
     private final RequestBuffer buffer;
@@ -44,6 +44,23 @@ final class Throttle {
         allowance = connection.allowance;
         alarm = new LongPollTimers.Alarm(connection::attendSoon);
         lastHeartbeatNanos = connection.openedNanos - TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_GAP_MILLIS);
+    }
+
+    /** Before they are added to the buffer. */
+    void bytesArrived(int bytes) {
+        boolean hadAnsweredAll = buffer.size() == 0 && connection.hasAnsweredAll();
+        age.arrived(bytes, hadAnsweredAll);
+        if (hadAnsweredAll) {
+            throttleTimes.arrivedAfter(connection.answeredCount(), System.nanoTime());
+        }
+    }
+
+    /** Of a reply to a write. */
+    void noteThrottleTime(int millis) {
+        throttleTimes.tell(millis, System.nanoTime());
+        if (connection.software.addsThrottleTimesToTimeouts()) {
+            age.leaveOut(millis);
+        }
     }
 
     /** Returns true if the lane is paused, or the tenant is over a quota or has too many replies unread. */
@@ -121,9 +138,12 @@ final class Throttle {
         if (route.key() == ApiKeys.PRODUCE
                 && (started == null ? ProduceHead.of(buffer.frame()) : started) instanceof ProduceHead write
                 && write.mayBeRepeated()
-                && connection.software.keepsToThrottleTimes(write.version())) {
+                && connection.software.keepsToThrottleTimes(write.version())
+                && !throttleTimes.areIgnored()) {
             int timeoutMillis = connection.software.writeTimeoutMillis(write.version(), write.timeoutMillis());
-            long patience = timeoutMillis - 2L * reserveOf(timeoutMillis) - age.mostMillis();
+            // The answer to the write ahead will give this one more time.
+            boolean awaitsMoreTime = started == null && !connection.hasAnsweredAll() && connection.software.addsThrottleTimesToTimeouts();
+            long patience = timeoutMillis - (awaitsMoreTime ? 1L : 2L) * reserveOf(timeoutMillis) - age.mostMillis();
             return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
         }
         if (!connection.servesAMember()) {

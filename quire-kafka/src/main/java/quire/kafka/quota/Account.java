@@ -1,5 +1,8 @@
 package quire.kafka.quota;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +50,9 @@ final class Account {
     private long writesHeldUntilNanos = System.nanoTime();
 
     private long turnsEndNanos = System.nanoTime();
+
+    /** The connections that may still be paying for writes that they had in advance. */
+    private @Nullable Set<Repayment> repayments;
 
     /** @param onChange hears of the first count after each {@link #takeCounts} */
     Account(String tenant, Tenants tenants, RateMeters rates, Consumer<Account> onChange) {
@@ -105,6 +111,23 @@ final class Account {
         } else {
             owe(rate, amount);
         }
+    }
+
+    /**
+     * Has a connection pay for what it has just had in advance. All those that are paying share half of the rate equally, which
+     * leaves the other half to writers that wait. None pays for longer than the tenant's whole debt lasts.
+     */
+    synchronized void charge(Repayment repayment, Quota rate, long amount) {
+        long now = System.nanoTime();
+        if (repayments == null) {
+            repayments = new HashSet<>();
+        }
+        if (repayment.millisLeft(now) == 0) {
+            repayments.removeIf(other -> other.millisLeft(now) == 0);
+        }
+        repayments.add(repayment);
+        double millis = 1000.0 * amount / Math.max(1, meter(rate).perSecond(now));
+        repayment.extend(2 * repayments.size() * millis, wholeDebtMillis(rate));
     }
 
     synchronized boolean hasRoomForAdvance(Quota rate) {

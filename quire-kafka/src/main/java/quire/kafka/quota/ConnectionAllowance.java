@@ -22,6 +22,7 @@ public final class ConnectionAllowance {
 
     private final Accounts accounts;
     private final FetchHold fetchHold = new FetchHold();
+    private final Repayment repayment = new Repayment();
     private @Nullable Account own;
 
     /** The accounts whose debts hold up this connection's writes and reads. */
@@ -32,7 +33,6 @@ public final class ConnectionAllowance {
     /** For the request that is next, or has just started. */
     private volatile Advance advance = Advance.NONE;
 
-    private volatile boolean hasHadAdvanceForWrites;
     private boolean hasChargedArrivingWrite;
     private boolean awaitsAcknowledgements;
     private boolean wasLetPastADebt;
@@ -91,9 +91,9 @@ public final class ConnectionAllowance {
             awaitsAcknowledgements = false;
         }
         boolean isWrite = key == ApiKeys.PRODUCE;
-        own.spendRequests(
-                1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST),
-                advance.covers(Quota.REQUESTS));
+        int requests = 1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST);
+        own.spendRequests(requests, advance.covers(Quota.REQUESTS));
+        chargeRepayment(own, Quota.REQUESTS, requests);
         if (isWrite) {
             chargeArrivingWrite(frameBytes);
             hasChargedArrivingWrite = false;
@@ -105,7 +105,18 @@ public final class ConnectionAllowance {
     public void chargeArrivingWrite(int frameBytes) {
         if (own != null && !hasChargedArrivingWrite) {
             hasChargedArrivingWrite = true;
-            own.owe(Quota.BYTES_IN, frameBytes, advance.covers(Quota.BYTES_IN));
+            oweForWrite(own, frameBytes);
+        }
+    }
+
+    private void oweForWrite(Account account, int bytes) {
+        account.owe(Quota.BYTES_IN, bytes, advance.covers(Quota.BYTES_IN));
+        chargeRepayment(account, Quota.BYTES_IN, bytes);
+    }
+
+    private void chargeRepayment(Account account, Quota rate, int amount) {
+        if (advance == Advance.REQUESTS_AND_BYTES_IN) {
+            account.charge(repayment, rate, amount);
         }
     }
 
@@ -148,7 +159,7 @@ public final class ConnectionAllowance {
     public void chargeWrite(Topic topic, int bytes) {
         if (followsTopics()) {
             Account account = accountOf(topic);
-            account.owe(Quota.BYTES_IN, bytes, advance.covers(Quota.BYTES_IN));
+            oweForWrite(account, bytes);
             writer = toWatch(account, Quota.BYTES_IN, writer);
         }
     }
@@ -248,9 +259,6 @@ public final class ConnectionAllowance {
     public void tryAdvance(Advance wanted) {
         if (hasRoomFor(wanted, own, Quota.REQUESTS) && hasRoomFor(wanted, writer, Quota.BYTES_IN)) {
             advance = wanted;
-            if (wanted.covers(Quota.BYTES_IN)) {
-                hasHadAdvanceForWrites = true;
-            }
         }
     }
 
@@ -262,13 +270,17 @@ public final class ConnectionAllowance {
         advance = Advance.NONE;
     }
 
-    /** How long a producer that takes advances is to keep silent, so that they don't pile up. Otherwise 0. */
+    /** How long a producer is to keep silent for its own advances, so that they don't pile up. */
     public int repaymentMillis() {
-        return hasHadAdvanceForWrites && !accounts.areDebtsWaived()
-                ? Math.max(
-                        writer == null ? 0 : writer.wholeDebtMillis(Quota.BYTES_IN),
-                        own == null ? 0 : own.wholeDebtMillis(Quota.REQUESTS))
-                : 0;
+        int millis = repayment.millisLeft(System.nanoTime());
+        if (millis == 0 || accounts.areDebtsWaived()) {
+            return 0;
+        }
+        // A quota may have been raised since.
+        int wholeDebtMillis = Math.max(
+                writer == null ? 0 : writer.wholeDebtMillis(Quota.BYTES_IN),
+                own == null ? 0 : own.wholeDebtMillis(Quota.REQUESTS));
+        return Math.min(millis, wholeDebtMillis);
     }
 
     private static boolean carriesAcknowledgements(ApiKeys key) {
