@@ -149,6 +149,17 @@ class LayeringTest {
     }
 
     @Test
+    void whatIsDoneForBatchesWithoutSequencesIsBehindOneInterface() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("quire.kafka.api.produce.unsequenced")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("quire.kafka.api.produce.unsequenced.(?!UnsequencedWrite).*")
+                .check(QUIRE);
+    }
+
+    @Test
     void onlyWhatOpensAFolderSeesTheFormatsOfEarlierReleases() {
         noClasses()
                 .that()

@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.batch;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
@@ -269,7 +269,8 @@ class WritesInDebtTest {
     @Test
     void javaWithoutIdempotenceKeepsToItsRateAndItsOrder() {
         int bytes = 12_000;
-        List<String> values = IntStream.range(0, 6).mapToObj(i -> ("" + i).repeat(bytes)).toList();
+        List<String> values =
+                IntStream.range(0, 6).mapToObj(i -> ("" + i).repeat(bytes)).toList();
         Map<String, Object> settings = Map.of("enable.idempotence", false, "batch.size", 0, "request.timeout.ms", 1000);
         try (var node = new TestServer();
                 var reader = new RawClient(node.port)) {
@@ -340,11 +341,13 @@ class WritesInDebtTest {
             node.setQuotas("acme", SCANT);
             Requests.write(other, ORDERS, 0, WORTH_THE_LONGEST_DEBT);
             heavy.send(produce(ORDERS, 0, batch("x".repeat(300_000))).setTimeoutMs(300), PRODUCE_BY_NAME);
-            assertThat(heavy.receive(ProduceResponseData.class).throttleTimeMs()).isGreaterThan(90_000);
+            assertThat(heavy.receive(ProduceResponseData.class).throttleTimeMs())
+                    .isGreaterThan(90_000);
 
             light.send(produce(ORDERS, 0, batch("small")).setTimeoutMs(300), PRODUCE_BY_NAME);
 
-            assertThat(light.receive(ProduceResponseData.class).throttleTimeMs()).isBetween(1, 1000);
+            assertThat(light.receive(ProduceResponseData.class).throttleTimeMs())
+                    .isBetween(1, 1000);
         }
     }
 

@@ -34,7 +34,7 @@ public final class PartitionLocator {
     public static final int EARLY_MILLIS = 300;
     /** The same, for one that {@linkplain #staysHere stays here}. It allows for slow followers, and for a client's timeout of 3 s. */
     public static final int STAYING_MILLIS = 2500;
-    /** For how long after a move a partition {@linkplain RecentArrivals#hasJustArrived has just arrived}. */
+    /** For how long after a move a partition {@linkplain #hasJustMoved has just moved}. */
     public static final int RECENT_MILLIS = 10_000;
 
     static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -51,7 +51,7 @@ public final class PartitionLocator {
     private final FrontDoor frontDoor;
     private final UnadvertisedBrokers unadvertised;
     private final MetadataWaits sync;
-    private final RecentArrivals arrivals;
+    private final PendingLeaderships pending;
     private final Caller caller;
     /** Of the names that it is asked about. */
     private final Namespace namespace;
@@ -79,7 +79,7 @@ public final class PartitionLocator {
                 frontDoor,
                 unadvertised,
                 new MetadataWaits(broker),
-                new RecentArrivals(broker),
+                PendingLeaderships.watch(broker),
                 Caller.ANYONE,
                 Namespace.FULL,
                 null);
@@ -90,7 +90,7 @@ public final class PartitionLocator {
             FrontDoor frontDoor,
             UnadvertisedBrokers unadvertised,
             MetadataWaits sync,
-            RecentArrivals arrivals,
+            PendingLeaderships pending,
             Caller caller,
             Namespace namespace,
             @Nullable AclOperation operation) {
@@ -99,7 +99,7 @@ public final class PartitionLocator {
         this.frontDoor = frontDoor;
         this.unadvertised = unadvertised;
         this.sync = sync;
-        this.arrivals = arrivals;
+        this.pending = pending;
         this.caller = caller;
         this.namespace = namespace;
     }
@@ -123,7 +123,7 @@ public final class PartitionLocator {
         AclOperation checked = viewer.mayDoAnything() ? null : doing;
         return viewer == caller && names.equals(namespace) && checked == operation
                 ? this
-                : new PartitionLocator(broker, frontDoor, unadvertised, sync, arrivals, viewer, names, checked);
+                : new PartitionLocator(broker, frontDoor, unadvertised, sync, pending, viewer, names, checked);
     }
 
     public Caller caller() {
@@ -149,13 +149,13 @@ public final class PartitionLocator {
         return unadvertised;
     }
 
-    public RecentArrivals arrivals() {
-        return arrivals;
+    public boolean hasJustMoved(long partitionId) {
+        return pending.hasJustMoved(partitionId);
     }
 
     /** With the same view. */
     public ConfirmingLocator confirming() {
-        return new ConfirmingLocator(this, arrivals.pending());
+        return new ConfirmingLocator(this, pending);
     }
 
     public Catalog catalog() {

@@ -27,6 +27,12 @@ final class PendingLeaderships implements Broker.Listener {
     /** The same, oldest first. Only for the engine's thread. */
     private final ArrayDeque<News> inOrder = new ArrayDeque<>();
 
+    static PendingLeaderships watch(Broker broker) {
+        var pending = new PendingLeaderships();
+        broker.listen(pending);
+        return pending;
+    }
+
     boolean hasJustMoved(long partitionId) {
         return recent.get(partitionId) instanceof News news && isRecent(news);
     }

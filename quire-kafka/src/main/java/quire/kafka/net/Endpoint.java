@@ -1,6 +1,7 @@
 package quire.kafka.net;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One API's end of one connection. It is made when first needed, and called on the connection's loop. */
 public interface Endpoint {
@@ -18,6 +19,11 @@ public interface Endpoint {
 
     /** The client is asking where an epoch ended, as a consumer does just before it starts to fetch a partition here. */
     default void onEpochQuestion() {}
+
+    /** Asked of Produce's endpoint, and only while a write without sequence numbers has met a debt. */
+    default @Nullable WriteDeadlines writeDeadlines() {
+        return null;
+    }
 
     /** Whether the client would lose something if the connection were closed for being idle. */
     default boolean expectsSilence() {

@@ -350,7 +350,7 @@ public final class InFlightRequest {
     /** The same for a write that has met a debt only now that its topics are known. */
     public void afterDebt(int timeoutMillis, boolean isIdempotent, Runnable task) {
         var head = new ProduceHead(version(), !outlivesClient, timeoutMillis, isIdempotent);
-        after(() -> connection.throttle.debtMillis(channel.route, head), task);
+        after(() -> connection.throttle.debtMillis(channel, head), task);
     }
 
     private void after(IntSupplier wait, Runnable task) {

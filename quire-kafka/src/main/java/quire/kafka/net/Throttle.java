@@ -1,9 +1,10 @@
 package quire.kafka.net;
 
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
-import quire.kafka.compat.ClientSoftware;
+import quire.kafka.net.WriteDeadlines.WaitingWrite;
 import quire.kafka.quota.Advance;
 import quire.kafka.quota.ConnectionAllowance;
 
@@ -25,9 +26,6 @@ final class Throttle {
 
     /** A client is no likelier to give up in a shorter wait than during a commit. */
     private static final int NOTICEABLE_WAIT_MILLIS = 10;
-
-    /** What is kept of a write's timeout for its commit, and for those behind it: a third, up to so much. */
-    private static final int COMMIT_MILLIS = 5000;
 
     private final QueueAge age = new QueueAge();
     private final ThrottleTimes throttleTimes = new ThrottleTimes(System.nanoTime());
@@ -70,9 +68,8 @@ final class Throttle {
                 allowance.isTenants() && connection.share().replies().isFull();
         int pauseMillis =
                 channel.pauseMillisLeft(connection.servesAMember() ? MEMBERS_PAUSE_MILLIS : Integer.MAX_VALUE);
-        int waitMillis =
-                repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, debtMillis(channel.route, null));
-        if (connection.isConnected() && (isLeaving || isTooLate(channel.route, waitMillis > 0))) {
+        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : Math.max(pauseMillis, debtMillis(channel, null));
+        if (connection.isConnected() && (isLeaving || isTooLate(channel, waitMillis > 0))) {
             isLeaving = true;
             channel.wasLeftUnread = true;
             // A batch that is stored must be answered, or it would be sent again.
@@ -95,12 +92,12 @@ final class Throttle {
      *
      * @param started a write that has left the inbox, or null for the request that is next there
      */
-    int debtMillis(ApiRoute route, @Nullable ProduceHead started) {
+    int debtMillis(ApiChannel channel, @Nullable ProduceHead started) {
         allowance.endAdvance();
-        int millis = route.waitMillis(allowance);
+        int millis = channel.route.waitMillis(allowance);
         if (millis > 0) {
             age.beginWait();
-            millis = cutShort(millis, route, started);
+            millis = cutShort(millis, channel, started);
         }
         if (millis == 0) {
             age.endWait();
@@ -110,41 +107,40 @@ final class Throttle {
 
     /**
      * Whether the next write's client may time out before it has an answer, and hang up unseen. It is then sent away first, or
-     * what it had sent would be stored as well as its retries. librdkafka goes on from its oldest unanswered message.
+     * what it had sent would be stored as well as its retries.
      */
-    private boolean isTooLate(ApiRoute route, boolean mustWait) {
-        ClientSoftware client = connection.software;
-        if (route.key() != ApiKeys.PRODUCE
-                || !age.hasQueue()
-                || !connection.hangUps.isBehindADoor()
-                || !client.hangsUpAtTimeout(buffer.apiVersion())
-                || !(mustWait || client.resendsInOrder(buffer.apiVersion()))
-                || !(ProduceHead.of(buffer.frame()) instanceof ProduceHead write && write.mayBeRepeated())) {
-            return false;
-        }
-        int timeoutMillis = client.writeTimeoutMillis(write.version(), write.timeoutMillis());
-        return age.mostMillis() > timeoutMillis - reserveOf(timeoutMillis)
+    private boolean isTooLate(ApiChannel channel, boolean mustWait) {
+        return age.hasQueue()
+                && connection.hangUps.isBehindADoor()
+                && repeatableWrite(channel, null) instanceof WaitingWrite write
+                && channel.endpoint.writeDeadlines() instanceof WriteDeadlines deadlines
+                && deadlines.mayHangUpUnanswered(write, mustWait)
                 && connection.hangUps.mayBeStuckBehindUnreadBytes();
     }
 
-    private static int reserveOf(int timeoutMillis) {
-        return Math.min(timeoutMillis / 3, COMMIT_MILLIS);
+    /** Null unless the request is a write whose retry couldn't be told from a new one. */
+    private @Nullable WaitingWrite repeatableWrite(ApiChannel channel, @Nullable ProduceHead started) {
+        return channel.route.key() == ApiKeys.PRODUCE
+                        && (started == null ? ProduceHead.of(buffer.frame()) : started) instanceof ProduceHead head
+                        && head.mayBeRepeated()
+                ? new WaitingWrite(
+                        connection.software,
+                        head.version(),
+                        head.timeoutMillis(),
+                        age.mostMillis(),
+                        started == null && !connection.hasAnsweredAll(),
+                        throttleTimes.areIgnored())
+                : null;
     }
 
-    private int cutShort(int millis, ApiRoute route, @Nullable ProduceHead started) {
-        // After a timeout, Java sends its unanswered batches again in reverse, and kafkajs sends copies without hanging
-        // up.
-        // Both keep to their throttle times. librdkafka doesn't, and would use up all advances at once.
-        if (route.key() == ApiKeys.PRODUCE
-                && (started == null ? ProduceHead.of(buffer.frame()) : started) instanceof ProduceHead write
-                && write.mayBeRepeated()
-                && connection.software.keepsToThrottleTimes(write.version())
-                && !throttleTimes.areIgnored()) {
-            int timeoutMillis = connection.software.writeTimeoutMillis(write.version(), write.timeoutMillis());
-            // The answer to the write ahead will give this one more time.
-            boolean awaitsMoreTime = started == null && !connection.hasAnsweredAll() && connection.software.addsThrottleTimesToTimeouts();
-            long patience = timeoutMillis - (awaitsMoreTime ? 1L : 2L) * reserveOf(timeoutMillis) - age.mostMillis();
-            return advanceAfter(patience, Advance.REQUESTS_AND_BYTES_IN, millis, route);
+    private int cutShort(int millis, ApiChannel channel, @Nullable ProduceHead started) {
+        ApiRoute route = channel.route;
+        if (repeatableWrite(channel, started) instanceof WaitingWrite write
+                && channel.endpoint.writeDeadlines() instanceof WriteDeadlines deadlines) {
+            OptionalLong patience = deadlines.millisUntilAdvance(write);
+            if (patience.isPresent()) {
+                return advanceAfter(patience.getAsLong(), Advance.REQUESTS_AND_BYTES_IN, millis, route);
+            }
         }
         if (!connection.servesAMember()) {
             return millis;

@@ -1,11 +1,11 @@
 package quire.kafka.quota;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quire.feature.quotas.RateMeter;
 import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;

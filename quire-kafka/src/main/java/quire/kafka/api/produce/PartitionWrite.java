@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.broker.Broker;
 import quire.broker.Resends;
+import quire.kafka.api.produce.unsequenced.UnsequencedWrite;
 import quire.kafka.batch.BatchRewriter;
 import quire.kafka.batch.BatchRules;
 import quire.kafka.batch.BatchValidator;
@@ -52,10 +53,6 @@ final class PartitionWrite implements Consumer<AppendResult> {
     @Nullable
     BatchBytes batch;
 
-    /** Null until it is handed to the engine. */
-    @Nullable
-    Topic topic;
-
     ClientProfile client = ClientProfile.OTHER;
     BatchValidator.Contents contents = BatchValidator.Contents.NONE;
 
@@ -64,10 +61,13 @@ final class PartitionWrite implements Consumer<AppendResult> {
     /** Null unless its producer is idempotent. */
     private Resends<PartitionRef>.@Nullable Arrival arrival;
 
+    /** Null until it is handed to the engine. */
+    private @Nullable Topic topic;
+
     private @Nullable MessagesDigest digest;
     private @Nullable AppendResult result;
 
-    /** Of its header as its client sent it, once the topic's settings have changed it. */
+    /** The batch's fingerprint as the client sent it. It is saved before the batch is recompressed or restamped, so that a retry still matches. */
     private long sentFingerprint = RetryStyle.NO_FINGERPRINT;
 
     /** The batch, if it has been given the time of its append. */
@@ -141,12 +141,9 @@ final class PartitionWrite implements Consumer<AppendResult> {
         return arrival == null ? Broker.NO_EPOCH : arrival.wentBackInEpoch();
     }
 
-    /** Null if its header is enough. A leader of the last release knows a lone message only by that, so it has none while one may return. */
+    /** Null if its header is enough. */
     private @Nullable MessagesDigest newDigest(BatchBytes sent) {
-        digest = client.mayRestamp()
-                        && sent.array().length >= BatchBytes.HEADER_BYTES
-                        && sent.producerId() >= 0
-                        && (sent.recordCount() > 1 || call.versions().allows(2))
+        digest = client.mayRestamp() && sent.array().length >= BatchBytes.HEADER_BYTES && sent.producerId() >= 0
                 ? new MessagesDigest()
                 : null;
         return digest;
@@ -173,22 +170,19 @@ final class PartitionWrite implements Consumer<AppendResult> {
         return client.mayRestamp() && arrival != null ? RetryStyle.NO_FINGERPRINT : sentFingerprint;
     }
 
-    /** Whether a refusal at a change of leader could cost it its place, or lose it. */
-    boolean mayBeForwarded() {
-        return batch != null && batch.producerId() < 0 && (!wantsAnswer || client.retriesEachBatchAlone());
+    /** Null if its producer is idempotent, or it has been refused or handed to the engine. */
+    @Nullable
+    UnsequencedWrite ifUnsequenced() {
+        return batch != null && batch.producerId() < 0
+                ? new UnsequencedWrite(partition, batch, client, wantsAnswer, sentFingerprint)
+                : null;
     }
 
-    /** By which its retry is known at another node, if it is one that may be forwarded. */
-    long receiptFingerprint(BatchBytes present) {
-        if (!wantsAnswer || !client.retriesSameBatch()) {
-            return RetryStyle.NO_FINGERPRINT;
-        }
-        return sentFingerprint == RetryStyle.NO_FINGERPRINT ? present.fingerprint() : sentFingerprint;
-    }
-
-    ForwardedWrites.Write forForwarding(Topic itsTopic, BatchBytes present) {
-        return new ForwardedWrites.Write(
-                itsTopic.number(), partition.index(), present, receiptFingerprint(present), wantsAnswer);
+    /** Just before it is handed to the engine, which gives its result to {@link #accept}. */
+    void noteAppending(Topic itsTopic) {
+        batch = null;
+        topic = itsTopic;
+        call.appendBegan();
     }
 
     void noteAnswer() {

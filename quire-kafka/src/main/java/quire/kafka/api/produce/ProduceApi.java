@@ -5,11 +5,12 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.broker.Resends;
-import quire.kafka.cluster.OldLeaders;
+import quire.kafka.api.produce.unsequenced.UnsequencedWrites;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.compat.RefusalMemory;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.WriteDeadlines;
 import quire.kafka.net.share.HugeRequests;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.spec.ApiSpec;
@@ -30,17 +31,14 @@ public final class ProduceApi implements Endpoint {
     private final PartitionLocator locator;
     private final ProducerSession session;
 
-    private ProduceApi(PartitionLocator locator, Resends.Room room, GatedWriters gated, ForwardedWrites forwarded) {
+    private ProduceApi(PartitionLocator locator, Resends.Room room, UnsequencedWrites.Factory unsequenced) {
         this.locator = locator;
-        session = new ProducerSession(room, gated, forwarded, locator);
+        session = new ProducerSession(room, unsequenced, locator);
     }
 
     public static ApiSpec spec(PartitionLocator locator) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
-        var gated = new GatedWriters();
-        locator.broker().answerWith(OldLeaders.KIND, gated::answer);
-        var forwarded = new ForwardedWrites(locator.broker());
-        locator.broker().answerWith(ForwardedWrites.KIND, forwarded::answer);
+        UnsequencedWrites.Factory unsequenced = UnsequencedWrites.start(locator);
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")
@@ -48,7 +46,7 @@ public final class ProduceApi implements Endpoint {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
                 (_, caller) -> new ProduceApi(
-                        locator.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), gated, forwarded));
+                        locator.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), unsequenced));
     }
 
     @Override
@@ -63,6 +61,11 @@ public final class ProduceApi implements Endpoint {
             prepareBesideLoop(
                     request, ByteBuffer.allocate(body.remaining()).put(body).flip());
         }
+    }
+
+    @Override
+    public WriteDeadlines writeDeadlines() {
+        return session.unsequenced();
     }
 
     @Override

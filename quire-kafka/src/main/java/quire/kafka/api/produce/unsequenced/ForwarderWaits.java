@@ -1,4 +1,4 @@
-package quire.kafka.api.produce;
+package quire.kafka.api.produce.unsequenced;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -41,6 +41,7 @@ final class ForwarderWaits {
     private record LastWrite(int leaderEpoch, long nanos) {}
 
     private final PartitionLocator locator;
+    private final RecentArrivals arrivals;
     private final ForwardedWrites forwarded;
 
     /** By partition, of those that other nodes may be forwarding. */
@@ -50,18 +51,19 @@ final class ForwarderWaits {
     private long waitedNanos;
     private long lastEndNanos = spellStartNanos;
 
-    ForwarderWaits(PartitionLocator locator, ForwardedWrites forwarded) {
+    ForwarderWaits(PartitionLocator locator, RecentArrivals arrivals, ForwardedWrites forwarded) {
+        this.arrivals = arrivals;
         this.locator = locator;
         this.forwarded = forwarded;
     }
 
     /** Null if these writes needn't wait. It completes on the loop. */
     @Nullable
-    CompletableFuture<Void> beforeAppending(List<PartitionWrite> writes, Executor loop) {
+    CompletableFuture<Void> beforeAppending(List<UnsequencedWrite> writes, Executor loop) {
         List<Source> sources = new ArrayList<>(0);
-        for (PartitionWrite write : writes) {
-            if (write.mayBeForwarded() && locator.topicWith(write.partition) instanceof Topic topic) {
-                takeNodesToAwait(topic, write.partition.index())
+        for (UnsequencedWrite write : writes) {
+            if (write.mayBeForwarded() && locator.topicWith(write.partition()) instanceof Topic topic) {
+                takeNodesToAwait(topic, write.partition().index())
                         .forEach(node -> sources.add(new Source(node, topic.number())));
             }
         }
@@ -72,7 +74,7 @@ final class ForwarderWaits {
     private List<Integer> takeNodesToAwait(Topic topic, int partition) {
         Route route = locator.catalog().routeOf(topic, partition);
         List<Integer> forwarders = forwarded.forwardersOf(topic.number());
-        if (forwarders.isEmpty() && !locator.arrivals().hasJustArrived(route)) {
+        if (forwarders.isEmpty() && !arrivals.hasJustArrived(route)) {
             return List.of();
         }
         var now = new LastWrite(
@@ -83,11 +85,11 @@ final class ForwarderWaits {
         }
         return last != null && (last.leaderEpoch() == now.leaderEpoch() || now.nanos() - last.nanos() < STAYED_NANOS)
                 ? List.of()
-                : Stream.concat(forwarders.stream(), locator.arrivals().oldLeadersOf(route).stream())
+                : Stream.concat(forwarders.stream(), arrivals.oldLeadersOf(route).stream())
                         .toList();
     }
 
-    private CompletableFuture<Void> await(Set<Source> sources, PartitionWrite first, Executor loop) {
+    private CompletableFuture<Void> await(Set<Source> sources, UnsequencedWrite first, Executor loop) {
         long startNanos = System.nanoTime();
         if (startNanos - spellStartNanos >= SPELL_NANOS) {
             spellStartNanos = startNanos;
@@ -96,7 +98,7 @@ final class ForwarderWaits {
         boolean isAnyForwarding = sources.stream()
                 .anyMatch(source -> !forwarded.forwardersOf(source.topic()).isEmpty());
         // A request that has waited behind the last wait was sent before that one's delay ended.
-        boolean mayHoldBytes = first.client.mayHoldBackSmallWrites()
+        boolean mayHoldBytes = first.client().mayHoldBackSmallWrites()
                 && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
                 && isAnyForwarding;
         long patienceNanos = isAnyForwarding ? FORWARDERS_PATIENCE_NANOS : OLD_LEADERS_PATIENCE_NANOS;
@@ -115,7 +117,7 @@ final class ForwarderWaits {
 
     private CompletableFuture<Void> whenAnswered(Set<Source> sources) {
         return WatchedFuture.allOf(sources.stream()
-                .map(source -> locator.arrivals().whenNodesHaveAnswered(List.of(source.node()), source.topic()))
+                .map(source -> arrivals.whenNodesHaveAnswered(List.of(source.node()), source.topic()))
                 .toArray(CompletableFuture<?>[]::new));
     }
 }

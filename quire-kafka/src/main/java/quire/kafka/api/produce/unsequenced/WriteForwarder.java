@@ -1,4 +1,4 @@
-package quire.kafka.api.produce;
+package quire.kafka.api.produce.unsequenced;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -20,7 +20,7 @@ import quire.broker.Broker;
 import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
-import quire.kafka.api.produce.ForwardedWrites.Write;
+import quire.kafka.api.produce.unsequenced.ForwardedWrites.Write;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
 import quire.model.WatchedFuture;

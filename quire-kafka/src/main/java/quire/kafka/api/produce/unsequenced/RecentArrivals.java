@@ -1,7 +1,8 @@
-package quire.kafka.cluster;
+package quire.kafka.api.produce.unsequenced;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.model.WatchedFuture;
@@ -10,32 +11,27 @@ import quire.model.metadata.Route;
 import quire.model.metadata.Topology;
 
 /** Which partitions have just come to this node, and whether their old leaders have answered what they were sent. */
-public final class RecentArrivals {
+final class RecentArrivals {
     private final Broker broker;
-    private final PendingLeaderships pendingLeaderships;
+    private final LongPredicate hasJustMoved;
     private final RecentTakeovers takeovers;
     private final OldLeaders oldLeaders;
 
-    RecentArrivals(Broker broker) {
+    RecentArrivals(Broker broker, LongPredicate hasJustMoved) {
         this.broker = broker;
-        this.pendingLeaderships = new PendingLeaderships();
+        this.hasJustMoved = hasJustMoved;
         this.oldLeaders = new OldLeaders(broker);
         this.takeovers = new RecentTakeovers(
                 broker.nodeId(),
                 this::topology,
                 node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC),
                 System::nanoTime);
-        broker.listen(pendingLeaderships);
         broker.listen(takeovers);
         broker.listen(oldLeaders);
     }
 
-    PendingLeaderships pending() {
-        return pendingLeaderships;
-    }
-
     /** Whether the partition is coming here from another node, or came so lately that its producers may still be following it. */
-    public boolean hasJustArrived(Route route) {
+    boolean hasJustArrived(Route route) {
         return takeovers.isRecent(route.journal()) || hasJustMovedHere(route);
     }
 
@@ -43,23 +39,23 @@ public final class RecentArrivals {
         return route.hasMoved()
                 && topology().journal(route.from()).leader() != broker.nodeId()
                 && broker.led(route.journal()) instanceof LedJournal journal
-                && (!journal.serves(route) || pendingLeaderships.hasJustMoved(route.partitionId()));
+                && (!journal.serves(route) || hasJustMoved.test(route.partitionId()));
     }
 
     /** For a partition that {@link #hasJustArrived}: whether its last leader may not even have refused its batches yet. */
-    public boolean isStillArriving(Route route) {
+    boolean isStillArriving(Route route) {
         return takeovers.isUnfinished(route.journal())
                 || !(broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route));
     }
 
     /** For a partition that {@link #hasJustArrived}. Some may be nobody. */
-    public List<Integer> oldLeadersOf(Route route) {
+    List<Integer> oldLeadersOf(Route route) {
         int source = hasJustMovedHere(route) ? topology().journal(route.from()).leader() : JournalRow.NOBODY;
         return List.of(takeovers.oldLeaderOf(route.journal()), source);
     }
 
     /** See {@link OldLeaders#whenAnswered}. */
-    public CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, long topic) {
+    CompletableFuture<Void> whenNodesHaveAnswered(List<Integer> nodes, long topic) {
         return WatchedFuture.allOf(
                 nodes.stream().map(node -> oldLeaders.whenAnswered(node, topic)).toArray(CompletableFuture<?>[]::new));
     }

@@ -1,4 +1,4 @@
-package quire.kafka.api.produce;
+package quire.kafka.api.produce.unsequenced;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-package quire.kafka.compat;
+package quire.kafka.api.produce.unsequenced;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,7 +16,7 @@ import quire.kafka.cluster.PartitionLocator;
  * until the old one has answered everything, and then until it sees one begin where a refused one did.
  * The other stock clients retry each batch by itself, so a refusal would only reorder them.
  */
-public final class RetryGate {
+final class RetryGate {
     /** Half the client's usual pause. Any sooner, a batch with the same timestamp may have been sent before the refusal was read. */
     static final long PAUSE_NANOS = MILLISECONDS.toNanos(50);
     /** A producer may give up a refused message, or choose timestamps in which no retry can be seen. */
@@ -52,12 +52,12 @@ public final class RetryGate {
     private final LinkedHashMap<Long, Refusals> byPartition = new LinkedHashMap<>();
     private final LongSupplier nanos;
 
-    public RetryGate(LongSupplier nanos) {
+    RetryGate(LongSupplier nanos) {
         this.nanos = nanos;
     }
 
     /** For a partition whose move isn't done. However long that takes, the retry that counts is one of a later refusal. */
-    public boolean admitsEarly(long partitionId, int leaderEpoch, Supplier<CompletableFuture<Void>> oldLeader) {
+    boolean admitsEarly(long partitionId, int leaderEpoch, Supplier<CompletableFuture<Void>> oldLeader) {
         if (byPartition.get(partitionId) instanceof Refusals earlier) {
             earlier.isEarly = true;
         }
@@ -72,7 +72,7 @@ public final class RetryGate {
      * @param timestamp of the batch's first message
      * @param oldLeader asked at the first batch, when the client has stopped sending to it
      */
-    public boolean admits(
+    boolean admits(
             long partitionId,
             int leaderEpoch,
             boolean hasJustArrived,

@@ -1,4 +1,4 @@
-package quire.kafka.cluster;
+package quire.kafka.api.produce.unsequenced;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

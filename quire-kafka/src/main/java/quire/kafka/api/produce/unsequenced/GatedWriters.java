@@ -1,4 +1,4 @@
-package quire.kafka.api.produce;
+package quire.kafka.api.produce.unsequenced;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,12 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import quire.kafka.cluster.OldLeaders;
 import quire.kafka.net.RequestBacklog;
 import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 
-/** The connections here whose clients would meet a {@link quire.kafka.compat.RetryGate} at a new leader. It answers {@link OldLeaders}. */
+/** The connections here whose clients would meet a {@link RetryGate} at a new leader. It answers {@link OldLeaders}. */
 final class GatedWriters {
     /** Each is under {@link OldLeaders#ANY_TOPIC} too. */
     private final Map<Long, Set<RequestBacklog>> byTopic = new HashMap<>();

@@ -1,4 +1,4 @@
-package quire.kafka.cluster;
+package quire.kafka.api.produce.unsequenced;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

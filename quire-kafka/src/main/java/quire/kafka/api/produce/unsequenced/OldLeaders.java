@@ -1,4 +1,4 @@
-package quire.kafka.cluster;
+package quire.kafka.api.produce.unsequenced;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,14 +22,14 @@ import quire.model.metadata.Topology;
  *
  * <p>One question at a time is open for each node and topic. Any thread may call it.
  */
-public final class OldLeaders implements FrontEndPeers.Listener {
+final class OldLeaders implements FrontEndPeers.Listener {
     /** Of the questions between front ends. */
-    public static final int KIND = 3;
+    static final int KIND = 3;
 
-    public static final long ANY_TOPIC = -1;
+    static final long ANY_TOPIC = -1;
 
     /** Writes must resume within 10 s of a fault, and a demotion has used up about half of that. */
-    public static final int DEMOTED_MILLIS = 3000;
+    static final int DEMOTED_MILLIS = 3000;
 
     private static final int HEALTHY_MILLIS = 6000;
 
