@@ -29,6 +29,6 @@ Both that and `MAY_HIDE_AN_ABORT` wait for cluster version 2, since 0.2.0 would 
 **What remains.** In a partition with unlisted aborts, a committed transaction that was under way at the damage can be hidden. Only the lost marker told a commit there from an abort.
 No fix is possible. Take two histories that differ only in that marker, with the abort unlisted in the first. The row has just the range of the unlisted aborts, and the coordinator has long forgotten the transaction.
 So the same bytes survive in both, and whatever shows the commit shows the abort too. Listing every abort would [take memory without bound](../../decisions/aborts-without-an-annex.md), and only put the damage in another place.
-`DamagedMarkersTest.aCommitAmongUnlistedAborts…` is expected to fail.
+Its messages are [named and set aside](a-hidden-commit-went-unnamed.md).
 
 **Tests.** `DamagedMarkersTest`, `DamagedShardTest`, `UnreadableGroupTest.offsetsOnBothSides…` and `FetchTest.aCommittedConsumersReplyEnds…`.

@@ -1,5 +1,6 @@
 package quire.broker;
 
+import java.util.Objects;
 import java.util.List;
 import quire.model.OffsetGaps;
 import quire.model.OffsetRange;
@@ -20,6 +21,7 @@ public record Holdings(List<Holding> pieces) {
      * @param gaps those that earlier losses have left in the partition, as far as this piece knows
      * @param endOffset the first after it
      * @param damaged what the node has failed to read or mend so far
+     * @param mayHideCommits those of the damaged ranges at which a committed transaction can come to pass for an abort. An older node leaves it out.
      */
     public record Holding(
             int journal,
@@ -29,7 +31,12 @@ public record Holdings(List<Holding> pieces) {
             long endOffset,
             int lastEpoch,
             List<OffsetRange> damaged,
-            List<OffsetGaps.Gap> gaps) {
+            List<OffsetGaps.Gap> gaps,
+            List<OffsetRange> mayHideCommits) {
+        public Holding {
+            mayHideCommits = Objects.requireNonNullElse(mayHideCommits, List.of());
+        }
+
         public Holding(
                 int journal,
                 long partitionId,
@@ -38,7 +45,7 @@ public record Holdings(List<Holding> pieces) {
                 long endOffset,
                 int lastEpoch,
                 List<OffsetRange> damaged) {
-            this(journal, partitionId, partitionStart, startOffset, endOffset, lastEpoch, damaged, List.of());
+            this(journal, partitionId, partitionStart, startOffset, endOffset, lastEpoch, damaged, List.of(), List.of());
         }
     }
 }

@@ -86,6 +86,16 @@ class LossPreviewTest {
     }
 
     @Test
+    void itNamesTheOffsetsWhoseCommitsTheDamageMayHide() {
+        var holes = List.of(new OffsetRange(0, 20, 30), new OffsetRange(0, 40, 45));
+        var damaged = new Holding(7, 0, 5, 5, 50, 1, holes, List.of(), holes.subList(0, 1));
+
+        assertThat(offsets(Map.of(2, List.of(damaged))))
+                .containsOnlyOnce("MAY HIDE")
+                .contains("those of offsets 5 to 19 whose transactions were under way at offset 20, and sets them aside");
+    }
+
+    @Test
     void itNamesTheOffsetsThatAMovedPartitionHasInHealthyJournalsBeforeAHole() {
         var first = new Holding(5, 2, -1, 0, 10, 1, List.of());
         var shortened = new Holding(7, 2, 0, 10, 15, 2, List.of());
@@ -191,7 +201,7 @@ class LossPreviewTest {
     @Test
     void theGapOfAnEarlierLossIsNotNamedAsLostAgain() {
         var first = new Holding(5, 2, -1, 0, 8, 1, List.of());
-        var jumped = new Holding(8, 2, 0, 1000, 1005, 3, List.of(), List.of(new OffsetGaps.Gap(10, 1000)));
+        var jumped = new Holding(8, 2, 0, 1000, 1005, 3, List.of(), List.of(new OffsetGaps.Gap(10, 1000)), List.of());
 
         assertThat(PartitionFate.of(List.of(first, jumped)).clauses())
                 .containsExactly("LOSES offsets 8 to 9", "keeps offsets 0 to 7 and offsets 1000 to 1004");

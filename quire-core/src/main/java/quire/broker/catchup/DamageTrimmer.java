@@ -44,6 +44,7 @@ public final class DamageTrimmer {
     private final Salvage salvage;
     private final MaintenanceQueue maintenance;
     private final Executor engine;
+    private final UndecidedBatches undecided;
 
     /** The journal's loss epoch when each was first reported. An operator who has accepted a later loss was told of it. */
     private final Map<OffsetRange, Integer> known = new HashMap<>();
@@ -66,6 +67,7 @@ public final class DamageTrimmer {
         this.salvage = salvage;
         this.maintenance = maintenance;
         this.engine = engine;
+        this.undecided = new UndecidedBatches(journal, salvage, maintenance, engine, this::onDamaged);
     }
 
     /** The same damage is reported again whenever another replica asks for it. */
@@ -100,7 +102,7 @@ public final class DamageTrimmer {
     }
 
     private void replace(OffsetRange damaged, Partition held) {
-        if (isExamining || !salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from()))) {
+        if (isExamining || !salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from())) || !undecided.areSetAside(damaged)) {
             return;
         }
         isExamining = true;
@@ -177,6 +179,7 @@ public final class DamageTrimmer {
     /** All damage that has been reported is mended or gone. */
     void onMended() {
         known.clear();
+        undecided.forget();
         givenUpRows.clear();
     }
 

@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.feature.transactions.partition.LostMarkers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +45,8 @@ final class HoldingsReporter {
                             held.nextOffset(),
                             held.lastEpoch(),
                             damage.getOrDefault(held.id(), List.of()),
-                            held.piece().gaps().all()));
+                            held.piece().gaps().all(),
+ damage.getOrDefault(held.id(), List.of()).stream().filter(range -> LostMarkers.mayHideACommit(range, replica.state())).toList()));
         }
         for (long position = replica.committedEnd(); position < replica.end(); position++) {
             if (replica.entry(position).payload() instanceof Payload.Batch(long id, BatchBytes bytes)) {
@@ -61,7 +63,8 @@ final class HoldingsReporter {
                                 bytes.baseOffset() + bytes.recordCount(),
                                 bytes.leaderEpoch(),
                                 damage.getOrDefault(id, List.of()),
-                                before == null ? List.of() : before.gaps()));
+                                before == null ? List.of() : before.gaps(),
+ before == null ? List.of() : before.mayHideCommits()));
             }
         }
         // Of the annexes, only a finished copy has messages that no other piece does.

@@ -49,7 +49,7 @@ abstract class DamagedMarkersStory extends OneJournalStory {
         abortMany();
     }
 
-    private TransactionalProducer start(String id) {
+    TransactionalProducer start(String id) {
         var producer = new TransactionalProducer(cluster, id, TransactionalProducer.Protocol.OLDER, ofMinutes(15));
         succeed(producer.init());
         return producer;
@@ -87,12 +87,20 @@ abstract class DamagedMarkersStory extends OneJournalStory {
     }
 
     void acceptTheLossOfWhatIsStruck() {
+        loseWhatIsStruck();
+        acceptTheLoss();
+    }
+
+    void loseWhatIsStruck() {
         cluster.runFor(ofSeconds(10));
         List.of(b, c).forEach(SimulatedNode::wipeDisk);
         a.kill();
         struck.forEach(text -> a.filesHolding(text).forEach(file -> DiskTroubleTest.remove(a, file)));
         cluster.heal();
         cluster.runFor(ofSeconds(20));
+    }
+
+    void acceptTheLoss() {
         cluster.topology().journals().forEach(row -> cluster.administer(new AdminCommand.AcceptLoss(row.id())));
         cluster.healAndSettle();
     }

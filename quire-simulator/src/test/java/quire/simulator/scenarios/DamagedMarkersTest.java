@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import quire.model.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -48,16 +49,62 @@ class DamagedMarkersTest extends DamagedMarkersStory {
         assertThat(committed()).containsExactly("ordered", "paid");
     }
 
+    /** Only the lost marker told it from an abort. */
     @Test
-    @ExpectedToFail(value = "Only the lost marker told it from an abort", withExceptions = AssertionError.class)
-    void aCommitAmongUnlistedAbortsIsReadThoughItsMarkerIsLost() {
+    void aCommitAmongUnlistedAbortsIsNamedAndSetAsideBeforeItIsHidden() {
         transact("cancelled", false);
         transactAndStrikeTheMarker("paid", true);
         unlistEarlierAborts();
+        loseWhatIsStruck();
+        List<OffsetRange> named = rangesThatMayHideCommits();
 
-        acceptTheLossOfWhatIsStruck();
+        acceptTheLoss();
 
+        assertThat(named).isNotEmpty();
+        assertThat(committed()).isEmpty();
+        assertThat(isSetAside("paid")).isTrue();
+        assertThat(isSetAside("cancelled")).isFalse();
+    }
+
+    /** Once those aborts are unlisted, a scan takes it to end with its producer's next abort. */
+    @Test
+    void aCommitWithinAnotherProducersAbortIsSetAsideThoughNoAbortIsUnlistedYet() {
+        var other = start("acme.other");
+        succeed(other.write(orders, "cancelled"));
+        transactAndStrikeTheMarker("paid", true);
+        succeed(other.end(false));
+        transact("cancelled too", false);
+        loseWhatIsStruck();
+        List<OffsetRange> named = rangesThatMayHideCommits();
+
+        acceptTheLoss();
+
+        assertThat(named).isNotEmpty();
+        assertThat(isSetAside("paid")).isTrue();
         assertThat(committed()).containsExactly("paid");
+    }
+
+    @Test
+    void aCommitAmongCommitsStaysAndIsNotSetAside() {
+        transactAndStrikeTheMarker("paid", true);
+        loseWhatIsStruck();
+        List<OffsetRange> named = rangesThatMayHideCommits();
+
+        acceptTheLoss();
+
+        assertThat(named).isEmpty();
+        assertThat(committed()).containsExactly("paid");
+        assertThat(isSetAside("paid")).isFalse();
+    }
+
+    private List<OffsetRange> rangesThatMayHideCommits() {
+        return a.broker().holdings().pieces().stream()
+                .flatMap(piece -> piece.mayHideCommits().stream())
+                .toList();
+    }
+
+    private boolean isSetAside(String text) {
+        return a.filesHolding(text).stream().anyMatch(file -> file.startsWith("given-up-"));
     }
 
     @Test

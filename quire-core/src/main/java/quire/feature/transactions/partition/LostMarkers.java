@@ -38,6 +38,21 @@ public final class LostMarkers {
         return markers;
     }
 
+    /**
+     * Whether a committed transaction that is under way at the damage can come to pass for an abort. Among unlisted aborts it does at once.
+     * Beside a listed or an open one it does once those are unlisted, if its producer aborts the next. Any thread may ask.
+     */
+    public static boolean mayHideACommit(OffsetRange lost, JournalView journal) {
+        PieceTransactions row = PartitionTransactions.of(journal).row(lost.partitionId());
+        return placeholder(row, lost.from(), lost.to()) != Placeholder.AMONG_COMMITS;
+    }
+
+    /** Whether the producer's batch at that offset is known to be aborted. */
+    public static boolean isListedAbort(long pieceId, long producerId, long offset, JournalView journal) {
+        return PartitionTransactions.of(journal).row(pieceId).aborts().listedIn(offset, offset + 1).stream()
+                .anyMatch(abort -> abort.producerId() == producerId);
+    }
+
     private static Placeholder placeholder(PieceTransactions row, long from, long to) {
         if (row.aborts().unlisted().overlaps(from, to)) {
             return Placeholder.MAY_HIDE_AN_ABORT;
