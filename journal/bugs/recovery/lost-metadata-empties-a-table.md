@@ -42,6 +42,8 @@ A row that was given back is known by a loss that is recorded for it, without th
 | Delay the era until every known node is heard | One may never be, and the nodes that matter most aren't known. |
 | Take any log, however old | A node that was away through an earlier loss has pieces that would displace all that was written since. So the era now records the one before it. |
 
+**Since replaced.** A forgotten journal now [waits for two logs](a-journal-that-nobody-held-went-unasked.md), and the operator [chooses between histories](the-audit-chose-between-histories.md).
+
 **Left.** A journal stays forgotten if all its nodes are down until every known journal has a leader. To those who run, that looks just like a cluster that never had it, which must go on. The nodes set its messages aside when they return.
 Bringing it back then would displace what the partition has acknowledged since.
 

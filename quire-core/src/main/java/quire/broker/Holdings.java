@@ -1,17 +1,23 @@
 package quire.broker;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import quire.model.OffsetGaps;
 import quire.model.OffsetRange;
 
 /**
  * The offsets that a node's replicas hold, for an operator who is about to accept a loss. Uncommitted batches count, since
  * whichever log is chosen commits them.
+ *
+ * @param logs the journals of which it has any entries. An older node leaves this and the next out.
+ * @param journalCount the most journals that any of those logs says the cluster to have had
  */
-public record Holdings(List<Holding> pieces) {
+public record Holdings(List<Holding> pieces, List<Integer> logs, int journalCount) {
     public Holdings {
         pieces = List.copyOf(pieces);
+        logs = logs != null
+                ? logs
+                : pieces.stream().map(Holding::journal).distinct().toList();
     }
 
     /**
@@ -45,7 +51,16 @@ public record Holdings(List<Holding> pieces) {
                 long endOffset,
                 int lastEpoch,
                 List<OffsetRange> damaged) {
-            this(journal, partitionId, partitionStart, startOffset, endOffset, lastEpoch, damaged, List.of(), List.of());
+            this(
+                    journal,
+                    partitionId,
+                    partitionStart,
+                    startOffset,
+                    endOffset,
+                    lastEpoch,
+                    damaged,
+                    List.of(),
+                    List.of());
         }
     }
 }

@@ -24,7 +24,6 @@ import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
 import quire.controller.policy.MovePolicy;
 import quire.controller.recovery.CatalogRescue;
-import quire.controller.recovery.ForgottenJournals;
 import quire.controller.recovery.HistoryGuard;
 import quire.controller.recovery.IdFloors;
 import quire.controller.recovery.NodeHello;
@@ -306,7 +305,6 @@ final class ActiveController {
         }
         journalFloors.raise(pending);
         elector.fillVacancies(pending);
-        ForgottenJournals.overdue(pending.topology(), state).forEach(row -> elector.electFromAnyLog(row, pending));
         if (balanceDue) {
             balanceDue = false;
             balance(pending);

@@ -245,7 +245,7 @@ public final class JournalState implements JournalView {
                 noteChange(open.copyId());
             }
             case Payload.SwapInCopies swap -> changes.swapIn(swap, entry.timeMillis());
-            case Payload.MetadataSeen(var position) -> metadataSeen = position;
+            case Payload.MetadataSeen seen -> metadataSeen = seen.position();
             case Payload.EpochStart start -> machines.setFormat(start.format());
             case Payload.Batch _, FeaturePayload _ -> {}
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Since;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.MetadataPosition;
@@ -20,13 +21,15 @@ import quire.model.metadata.MetadataPosition;
  */
 public record NodeHistory(
         MetadataPosition onDisk, MetadataPosition inMemory, List<HeldLog> logs, long highestTopicNumber) {
-    public record HeldLog(int journal, int lastEpoch) {
+    /** @param journalCount how many journals the cluster had at this one's last move; 0 if it doesn't say */
+    public record HeldLog(
+            int journal, int lastEpoch, @Since(3) int journalCount) {
         void write(ByteWriter out) {
-            out.int32(journal).int32(lastEpoch);
+            out.int32(journal).int32(lastEpoch).int32(journalCount);
         }
 
         static HeldLog read(ByteReader in) {
-            return new HeldLog(in.int32(), in.int32());
+            return new HeldLog(in.int32(), in.int32(), in.int32());
         }
     }
 

@@ -2,6 +2,7 @@ package quire.registry;
 
 import java.util.List;
 import quire.feature.compaction.Cleanings;
+import quire.feature.moves.JournalCount;
 import quire.feature.producers.Producers;
 import quire.feature.queues.state.Queues;
 import quire.feature.tiering.state.Tiers;
@@ -20,7 +21,8 @@ public final class StateMachines {
             Cleanings.TYPE,
             Queues.TYPE,
             TransactionTable.TYPE,
-            PartitionTransactions.TYPE);
+            PartitionTransactions.TYPE,
+            JournalCount.TYPE);
 
     private StateMachines() {}
 }

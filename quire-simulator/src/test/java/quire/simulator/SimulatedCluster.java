@@ -171,6 +171,20 @@ public final class SimulatedCluster {
         return await(forks);
     }
 
+    /** Heals, and sees that nothing is served while journals that only lost metadata knew lack logs. Then accepts their loss. */
+    public void acceptLossOfForgottenJournals() {
+        for (int round = 0; round < 2; round++) {
+            heal();
+            runFor(ofSeconds(15));
+        }
+        List<JournalRow> waiting =
+                topology().journals().stream().filter(JournalRow::wasForgotten).toList();
+        if (waiting.isEmpty() || !isAuditing()) {
+            throw world.violation("nothing waits for a forgotten journal; %s", describe());
+        }
+        waiting.forEach(row -> administer(new AdminCommand.AcceptLoss(row.id())));
+    }
+
     /** The partitions of which the operator is asked to keep a side. */
     public List<Fork> undecidedForks() {
         return consensus.leader() != JournalRow.NOBODY && activeController().process() instanceof NodeProcess process

@@ -202,7 +202,7 @@ public final class SimulatedNetwork {
         return holds.getLast();
     }
 
-    /** From now on hellos tell of no log of this journal or a later one, as if all who hold them were down. */
+    /** From now on hellos tell of no log of this journal or a later one, nor count them, as if all who hold them were down before cluster version 3. */
     public void leaveOutLogsFrom(int journal) {
         firstUnreportedJournal = journal;
     }
@@ -211,6 +211,8 @@ public final class SimulatedNetwork {
         NodeHistory all = hello.history();
         var logs = all.logs().stream()
                 .filter(log -> log.journal() < firstUnreportedJournal)
+                .map(log -> new NodeHistory.HeldLog(
+                        log.journal(), log.lastEpoch(), Math.min(log.journalCount(), firstUnreportedJournal)))
                 .toList();
         var history = new NodeHistory(all.onDisk(), all.inMemory(), logs, all.highestTopicNumber());
         return new ControlMessage.Hello(

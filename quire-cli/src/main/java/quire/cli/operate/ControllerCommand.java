@@ -2,17 +2,23 @@ package quire.cli.operate;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quire.cli.recovery.KeepSideCommand;
 import quire.cli.recovery.MetadataLossPreview;
+import quire.cli.recovery.MetadataLossPreview.Preview;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
@@ -86,6 +92,21 @@ public final class ControllerCommand {
                         "If every controller's disk is empty: take over this cluster, whose nodes call them, instead of founding a new one.")
         long takeOver;
 
+        @Option(
+                names = "--lost-nodes",
+                paramLabel = "ID",
+                split = ",",
+                description = "Go on without hearing what these nodes hold, as after `quire node lost`.")
+        Set<Integer> lostNodes = Set.of();
+
+        @Option(
+                names = "--lost-journals",
+                paramLabel = "ID",
+                split = ",",
+                description =
+                        "Go on though these added journals have fewer than two logs. They then wait for `quire journal accept-loss`.")
+        Set<Integer> lostJournals = Set.of();
+
         @Mixin
         ClusterApi api;
 
@@ -105,7 +126,8 @@ public final class ControllerCommand {
                     .toList();
             requireThatItWouldHelp(voters, waiting);
             System.err.println(table(voters) + "\n");
-            System.err.println(MetadataLossPreview.of(api, cluster) + "\n");
+            Preview preview = MetadataLossPreview.of(api, cluster);
+            System.err.println(preview.text() + "\n");
             System.err.println("""
                     WARNING: the cluster goes back to the latest metadata among the running controllers. Of all that was done since:
                       - Topics and partitions that were added are forgotten, and THEIR MESSAGES ARE DELETED from the journals,
@@ -114,8 +136,7 @@ public final class ControllerCommand {
                       - Quotas and settings go back, and new passwords are forgotten. Revoked passwords work again, and a shorter
                         retention deletes messages, unless a node that is running now knows of the change.
                       - Journals that have already gone on without some nodes give up what only those nodes hold.
-                      - Journals that were added are forgotten if all their nodes are down. A partition that moved there
-                        loses what it wrote there, and a table all that was cleaned there.
+                      - A partition that has two histories waits, with all others, until you keep one of them.
                     The offsets of every partition jump far ahead at its next write, so that none is used twice.
                     No partition is served until every journal works again.
                     Nodes that run on the lost metadata stop, and must be started again. Copy the data folders first if you may
@@ -126,6 +147,7 @@ public final class ControllerCommand {
                     There may be a safe way: start the absent controllers, with an empty disk if theirs is lost. They then go on
                     by themselves, and lose nothing, unless most of their disks are lost.""");
             }
+            requireThatNothingIsUnseen(preview);
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
@@ -144,11 +166,45 @@ public final class ControllerCommand {
                                 + " was told, but the controllers have not gone on; see `quire controller list`,"
                                 + " start any that is absent, on an empty disk only if its own is lost, and try again if they still wait");
             }
+            preview.unheardNodes().forEach(this::declareLost);
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(
                     Map.of("nodes", told, "lossAccepted", true),
                     () -> "The controllers go on. Now check `quire status`, and start any node that has stopped.");
             return 0;
+        }
+
+        /** What only an absent node holds is in no preview. */
+        private void requireThatNothingIsUnseen(Preview preview) {
+            if (lostNodes.containsAll(preview.unheardNodes()) && lostJournals.containsAll(preview.thinJournals())) {
+                return;
+            }
+            List<String> reasons = new ArrayList<>();
+            var options = new StringJoiner(" ");
+            if (!preview.unheardNodes().isEmpty()) {
+                reasons.add("nodes " + preview.unheardNodes() + " haven't said what they hold");
+                options.add("--lost-nodes " + commas(preview.unheardNodes()));
+            }
+            if (!preview.thinJournals().isEmpty()) {
+                reasons.add("fewer than two nodes have shown a log of journals " + preview.thinJournals());
+                options.add("--lost-journals " + commas(preview.thinJournals()));
+            }
+            throw new CommandFailure(
+                    "nothing was done, since %s. Start every node, also any that was added lately. If they are gone for good, add %s"
+                            .formatted(String.join(", and ", reasons), options));
+        }
+
+        private static String commas(Collection<Integer> ids) {
+            return ids.stream().map(String::valueOf).collect(Collectors.joining(","));
+        }
+
+        /** The metadata that is kept may not list it, and then nothing waits for it. */
+        private void declareLost(int node) {
+            try {
+                api.declareLost(node);
+            } catch (ApiException | CommandFailure e) {
+                System.err.println("Node " + node + " isn't marked as lost: " + e.getMessage());
+            }
         }
 
         /**

@@ -206,7 +206,8 @@ public final class JournalCommand {
         private void warnOfPiecesAndConfirm() {
             System.err.println("""
                     WARNING: a partition that has moved keeps older messages in the journals that it has left. If any of those are
-                    lost, its consumers then pass over their offsets. `quire topic describe` shows where each partition's pieces lie.""");
+                    lost, its consumers then pass over their offsets. `quire topic describe` shows where each partition's pieces lie.
+                    If only lost metadata knew a journal, any partition may have moved there, and a compacted one may lose all its keys.""");
             requireConfirmation();
         }
 

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import quire.broker.Holdings;
 import quire.broker.Holdings.Holding;
 import quire.cli.support.ClusterApi;
@@ -20,6 +21,7 @@ import quire.http.ApiException;
 import quire.http.client.ApiClient;
 import quire.http.report.CatalogReport;
 import quire.http.report.ClusterReport;
+import quire.model.metadata.JournalRow;
 
 /** What the nodes that answer hold of each partition. */
 public final class LossSurvey {
@@ -27,12 +29,20 @@ public final class LossSurvey {
 
     private final Map<Long, List<Copy>> copies = new HashMap<>();
     private final List<Integer> heard;
+    private final Map<Integer, Integer> logsByJournal = new HashMap<>();
+    private int journalCount;
 
     LossSurvey(SortedMap<Integer, Holdings> byNode) {
         heard = List.copyOf(byNode.keySet());
         byNode.forEach((node, holdings) -> holdings.pieces()
                 .forEach(piece -> copies.computeIfAbsent(piece.partitionId(), _ -> new ArrayList<>())
                         .add(new Copy(node, piece))));
+        for (Holdings holdings : byNode.values()) {
+            holdings.logs().forEach(journal -> logsByJournal.merge(journal, 1, Integer::sum));
+            journalCount = holdings.logs().stream()
+                    .mapToInt(journal -> journal + 1)
+                    .reduce(Math.max(journalCount, holdings.journalCount()), Math::max);
+        }
     }
 
     public static LossSurvey take(ClusterApi api, Map<Integer, String> addresses) {
@@ -68,6 +78,18 @@ public final class LossSurvey {
 
     boolean hasHeard(int node) {
         return heard.contains(node);
+    }
+
+    /** Of the journals from this one on that the logs show to have existed, those of which too few logs are held. */
+    List<Integer> journalsShortOfLogsFrom(int first) {
+        return IntStream.range(first, journalCount)
+                .filter(journal -> logsOf(journal) < JournalRow.MIN_COPIES)
+                .boxed()
+                .toList();
+    }
+
+    int logsOf(int journal) {
+        return logsByJournal.getOrDefault(journal, 0);
     }
 
     String caveat() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import quire.broker.Holdings.Holding;
 import quire.cli.operate.ControllerCommand.Voter;
 import quire.cli.support.ClusterApi;
@@ -27,9 +28,19 @@ public final class MetadataLossPreview {
     private static final Comparator<MetadataPosition> BY_AGE =
             Comparator.comparingInt(MetadataPosition::era).thenComparingLong(MetadataPosition::version);
 
+    /**
+     * @param unheardNodes those that any metadata knows of, and that haven't said what they hold
+     * @param thinJournals those that only the lost metadata knew, and of which fewer than two logs are held
+     */
+    public record Preview(String text, SortedSet<Integer> unheardNodes, List<Integer> thinJournals) {}
+
     private final CatalogReport kept;
     private final Map<Long, String> keptNames = new HashMap<>();
     private final Map<Long, String> nodesNames = new HashMap<>();
+
+    /** By partition, the forgotten journal that a node knows it to have moved to. */
+    private final Map<Long, Integer> movedTo = new HashMap<>();
+
     private final SortedSet<String> forgottenTenants = new TreeSet<>();
     private final SortedSet<String> displacedTenants = new TreeSet<>();
     private final SortedSet<String> returning = new TreeSet<>();
@@ -39,7 +50,7 @@ public final class MetadataLossPreview {
         LossSurvey.addNames(kept, keptNames);
     }
 
-    public static String of(ClusterApi api, ClusterReport cluster) {
+    public static Preview of(ClusterApi api, ClusterReport cluster) {
         List<Voter> voters = Voter.of(cluster).stream()
                 .filter(voter -> voter.status() != null)
                 .toList();
@@ -47,14 +58,17 @@ public final class MetadataLossPreview {
                 .filter(voter -> voter.status() instanceof QuorumStatus status && status.leaderId() == voter.node())
                 .toList();
         List<CatalogReport> logs = new ArrayList<>();
+        SortedSet<Integer> unheard = new TreeSet<>();
         for (Voter voter : leaders.isEmpty() ? voters : leaders) {
-            if (!(LossSurvey.ask(api, voter.node(), voter.address(), ApiClient::controllerCatalog)
-                            .orElse(null)
-                    instanceof CatalogReport log)) {
-                return "Controller " + voter.node()
-                        + " hasn't said what it holds, so what would be given up can't be listed.";
-            }
-            logs.add(log);
+            LossSurvey.ask(api, voter.node(), voter.address(), ApiClient::controllerCatalog)
+                    .ifPresentOrElse(logs::add, () -> unheard.add(voter.node()));
+        }
+        if (logs.isEmpty()) {
+            return new Preview(
+                    "Controllers " + unheard
+                            + " haven't said what they hold, so what would be given up can't be listed.",
+                    unheard,
+                    List.of());
         }
         CatalogReport latest = Collections.max(logs, Comparator.comparing(CatalogReport::bookmark, BY_AGE));
         var preview = new MetadataLossPreview(latest);
@@ -75,7 +89,17 @@ public final class MetadataLossPreview {
                         });
             }
         }
-        return preview.describe(LossSurvey.take(api, answering));
+        LossSurvey survey = LossSurvey.take(api, answering);
+        if (latest.journals() == 0) {
+            // Every message goes, whoever holds it.
+            return new Preview(preview.describe(survey), unheard, List.of());
+        }
+        Stream.concat(
+                        asked.stream().map(Map.Entry::getKey),
+                        cluster.nodes().stream().map(ClusterReport.Node::id))
+                .filter(node -> !survey.hasHeard(node))
+                .forEach(unheard::add);
+        return new Preview(preview.describe(survey), unheard, survey.journalsShortOfLogsFrom(latest.journals()));
     }
 
     void compare(CatalogReport ofNode) {
@@ -84,6 +108,10 @@ public final class MetadataLossPreview {
         if (isEmpty || BY_AGE.compare(ofNode.bookmark(), kept.bookmark()) <= 0) {
             return;
         }
+        ofNode.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(partition -> partition.journal() >= kept.journals())
+                .forEach(partition -> movedTo.put(partition.id(), partition.journal()));
         Set<String> keptTenants = new HashSet<>(kept.tenants());
         ofNode.tenants().stream().filter(name -> !keptTenants.remove(name)).forEach(forgottenTenants::add);
         keptTenants.forEach(name -> returning.add("tenant " + name));
@@ -116,15 +144,12 @@ public final class MetadataLossPreview {
                         "Journal %d HAS FORKED. It keeps the log of nodes %s, and any other is set aside and copied afresh."
                                 .formatted(journal, nodes)));
         lines.addAll(fates);
-        if (keptNames.keySet().stream()
-                .flatMap(id -> survey.copiesOf(id).stream())
-                .anyMatch(copy -> copy.piece().journal() >= kept.journals())) {
+        List<Integer> thin = kept.journals() == 0 ? List.of() : survey.journalsShortOfLogsFrom(kept.journals());
+        if (!thin.isEmpty()) {
             lines.add(
-                    "That is the worst case for forgotten journals. They come back, and known topics lose nothing in them,"
-                            + " if the controllers hear a node that holds each. So start every node first."
-                            + (kept.forks().isEmpty()
-                                    ? ""
-                                    : " A partition that has gone on in a forked journal keeps what it has there instead."));
+                    "Journals " + thin
+                            + " WERE ADDED SINCE, and fewer than two logs of each are within reach. Any partition may have"
+                            + " moved there. It LOSES what those logs lack, and a compacted one all its keys if it was cleaned there.");
         }
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
         displacedTenants.forEach(name -> lines.add("Tenant " + name
@@ -154,6 +179,16 @@ public final class MetadataLossPreview {
     }
 
     private Optional<String> fateOfKept(String name, long id, LossSurvey survey) {
+        if (movedTo.get(id) instanceof Integer journal && survey.logsOf(journal) == 0) {
+            return Optional.of("%s had moved to journal %d, of which no node has a log: %s; LOSES the rest."
+                    .formatted(
+                            name,
+                            journal,
+                            String.join(
+                                    "; ",
+                                    PartitionFate.of(survey.piecesOf(id, copy -> !isGivenUp(copy)))
+                                            .clauses())));
+        }
         List<LossSurvey.Copy> givenUp =
                 survey.copiesOf(id).stream().filter(this::isGivenUp).toList();
         List<String> setAside = LossSurvey.setAsideBy(givenUp);
@@ -170,13 +205,8 @@ public final class MetadataLossPreview {
                     ? Optional.of(name + ": " + String.join("; ", clauses) + ".")
                     : Optional.empty();
         }
-        boolean isForgotten = givenUp.stream().anyMatch(copy -> copy.piece().journal() >= kept.journals());
-        return Optional.of("%s was written in a %s journal: %s; %s."
-                .formatted(
-                        name,
-                        isForgotten ? "forgotten" : "forked",
-                        String.join("; ", fate.clauses()),
-                        String.join("; ", setAside)));
+        return Optional.of("%s was written in a forked journal: %s; %s."
+                .formatted(name, String.join("; ", fate.clauses()), String.join("; ", setAside)));
     }
 
     /** Whether the partition went on in a piece that nobody holds. */
@@ -190,8 +220,6 @@ public final class MetadataLossPreview {
     /** Two forks may hold different messages under the same offsets and epochs. */
     private boolean isGivenUp(LossSurvey.Copy copy) {
         int journal = copy.piece().journal();
-        return journal >= kept.journals()
-                || (kept.forks().containsKey(journal)
-                        && !kept.forks().get(journal).contains(copy.node()));
+        return kept.forks().containsKey(journal) && !kept.forks().get(journal).contains(copy.node());
     }
 }

@@ -37,8 +37,9 @@ record PartitionFate(List<OffsetRange> kept, long end, List<String> givenUp) {
                     keep(piece, start, hole.from(), kept);
                     givenUp.add("LOSES " + offsets(Math.max(start, hole.from()), hole.to()) + ", which can't be read");
                     if (piece.mayHideCommits().contains(hole) && piece.startOffset() < hole.from()) {
-                        givenUp.add("MAY HIDE from read_committed consumers those of %s whose transactions were under way at offset %d, and sets them aside"
-                                .formatted(offsets(piece.startOffset(), hole.from()), hole.from()));
+                        givenUp.add(
+                                "MAY HIDE from read_committed consumers those of %s whose transactions were under way at offset %d, and sets them aside"
+                                        .formatted(offsets(piece.startOffset(), hole.from()), hole.from()));
                     }
                     start = hole.to();
                 }

@@ -92,7 +92,8 @@ class LossPreviewTest {
 
         assertThat(offsets(Map.of(2, List.of(damaged))))
                 .containsOnlyOnce("MAY HIDE")
-                .contains("those of offsets 5 to 19 whose transactions were under way at offset 20, and sets them aside");
+                .contains(
+                        "those of offsets 5 to 19 whose transactions were under way at offset 20, and sets them aside");
     }
 
     @Test
@@ -162,13 +163,36 @@ class LossPreviewTest {
         assertThat(preview.describe(survey(Map.of(1, held, 2, held))))
                 .contains(
                         "bob.added-0 IS FORGOTTEN: nodes [1, 2] set aside their offsets 0 to 2.",
-                        "orders-0 was written in a forgotten journal: keeps offsets 0 to 9; nodes [1, 2] set aside their"
-                                + " offsets 10 to 19.",
-                        "worst case for forgotten journals",
                         "Tenant bob IS FORGOTTEN",
                         "topic deleted comes back",
                         "tenant carol comes back")
-                .doesNotContain("alice", "dave", "orders comes back");
+                .doesNotContain("alice", "dave", "orders", "ADDED");
+    }
+
+    @Test
+    void itNamesAddedJournalsThatLackLogsAndWhatIsKnownToHaveMovedThere() {
+        var preview = new MetadataLossPreview(new CatalogReport(
+                new MetadataPosition(0, 1, 10),
+                Map.of(),
+                8,
+                List.of(topic("orders", new CatalogReport.Partition(0, 7))),
+                List.of(),
+                List.of()));
+        preview.compare(new CatalogReport(
+                new MetadataPosition(0, 1, 20),
+                Map.of(),
+                11,
+                List.of(topic("orders", new CatalogReport.Partition(0, 10))),
+                List.of(),
+                List.of()));
+        var survey = new LossSurvey(new TreeMap<>(Map.of(
+                1, new Holdings(List.of(), List.of(7, 8, 9), 11),
+                2, new Holdings(List.of(), List.of(7, 8), 0))));
+
+        assertThat(preview.describe(survey))
+                .contains(
+                        "Journals [9, 10] WERE ADDED SINCE",
+                        "orders-0 had moved to journal 10, of which no node has a log: keeps no message; LOSES the rest.");
     }
 
     @Test
@@ -241,7 +265,10 @@ class LossPreviewTest {
 
     private static LossSurvey survey(Map<Integer, List<Holding>> held) {
         var byNode = new TreeMap<Integer, Holdings>();
-        held.forEach((node, pieces) -> byNode.put(node, new Holdings(pieces)));
+        held.forEach((node, pieces) -> byNode.put(
+                node,
+                new Holdings(
+                        pieces, pieces.stream().map(Holding::journal).distinct().toList(), 0)));
         return new LossSurvey(byNode);
     }
 

@@ -102,7 +102,9 @@ public final class DamageTrimmer {
     }
 
     private void replace(OffsetRange damaged, Partition held) {
-        if (isExamining || !salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from())) || !undecided.areSetAside(damaged)) {
+        if (isExamining
+                || !salvage.isSetAside(journal.id(), worthKeeping(damaged, damaged.from()))
+                || !undecided.areSetAside(damaged)) {
             return;
         }
         isExamining = true;

@@ -83,7 +83,8 @@ final class UndecidedBatches {
 
     private void advance(OffsetRange damaged) {
         long id = damaged.partitionId();
-        Scan scan = scans.compute(id, (_, known) -> known == null || known.position > damaged.from() ? new Scan() : known);
+        Scan scan =
+                scans.compute(id, (_, known) -> known == null || known.position > damaged.from() ? new Scan() : known);
         if (scan.isReading) {
             return;
         }

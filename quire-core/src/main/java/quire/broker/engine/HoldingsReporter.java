@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.feature.transactions.partition.LostMarkers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,8 @@ import quire.broker.Holdings;
 import quire.broker.Holdings.Holding;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
+import quire.feature.moves.JournalCount;
+import quire.feature.transactions.partition.LostMarkers;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
 import quire.model.entry.BatchBytes;
@@ -28,7 +29,12 @@ final class HoldingsReporter {
             List<OffsetRange> damaged = hosted.get(id) instanceof HostedJournal journal ? journal.damaged() : List.of();
             all.addAll(piecesOf(id, store.replica(id), damaged));
         }
-        return new Holdings(all);
+        List<Integer> logs = store.journals().stream()
+                .filter(id -> store.replica(id).end() > 0)
+                .toList();
+        int count =
+                logs.stream().mapToInt(id -> JournalCount.in(store.replica(id))).reduce(0, Math::max);
+        return new Holdings(all, logs, count);
     }
 
     private static List<Holding> piecesOf(int journal, Replica replica, List<OffsetRange> damaged) {
@@ -46,7 +52,9 @@ final class HoldingsReporter {
                             held.lastEpoch(),
                             damage.getOrDefault(held.id(), List.of()),
                             held.piece().gaps().all(),
- damage.getOrDefault(held.id(), List.of()).stream().filter(range -> LostMarkers.mayHideACommit(range, replica.state())).toList()));
+                            damage.getOrDefault(held.id(), List.of()).stream()
+                                    .filter(range -> LostMarkers.mayHideACommit(range, replica.state()))
+                                    .toList()));
         }
         for (long position = replica.committedEnd(); position < replica.end(); position++) {
             if (replica.entry(position).payload() instanceof Payload.Batch(long id, BatchBytes bytes)) {
@@ -64,7 +72,7 @@ final class HoldingsReporter {
                                 bytes.leaderEpoch(),
                                 damage.getOrDefault(id, List.of()),
                                 before == null ? List.of() : before.gaps(),
- before == null ? List.of() : before.mayHideCommits()));
+                                before == null ? List.of() : before.mayHideCommits()));
             }
         }
         // Of the annexes, only a finished copy has messages that no other piece does.

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Host;
+import quire.feature.moves.JournalCount;
 import quire.model.entry.Payload;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Lineage;
@@ -63,7 +64,7 @@ final class LocalHistory {
     /** Only committed metadata is ever seen, so an entry is evidence whether or not it commits. */
     private static MetadataPosition seenBy(Replica replica) {
         for (long position = replica.end() - 1; position >= replica.committedEnd(); position--) {
-            if (replica.entry(position).payload() instanceof Payload.MetadataSeen(MetadataPosition seen)) {
+            if (replica.entry(position).payload() instanceof Payload.MetadataSeen(MetadataPosition seen, int _)) {
                 return seen;
             }
         }
@@ -83,7 +84,7 @@ final class LocalHistory {
 
     private NodeHistory.HeldLog logOf(int journal) {
         Replica replica = store.replica(journal);
-        return new NodeHistory.HeldLog(journal, replica.epochBefore(replica.end()));
+        return new NodeHistory.HeldLog(journal, replica.epochBefore(replica.end()), JournalCount.in(replica));
     }
 
     /** Called whenever the metadata of a registered node advances, before its journals hear of that. */

@@ -133,11 +133,6 @@ public final class LeaderElector {
         }
     }
 
-    /** For an unverified journal that is to wait for no node but its replicas. */
-    public void electFromAnyLog(JournalRow row, PendingCommit pending) {
-        logComparison.electFromAnyLog(row, pending.topology()).ifPresent(pending::put);
-    }
-
     /** Other demoted leaders step aside once their writes have committed. This one's may never, so its successor settles them. */
     private void deposeIfItHoldsUpCommits(Member leader, JournalRow row, PendingCommit pending) {
         Topology topology = pending.topology();

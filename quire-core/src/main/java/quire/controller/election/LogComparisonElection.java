@@ -166,10 +166,6 @@ final class LogComparisonElection {
         return next;
     }
 
-    Optional<JournalRow> electFromAnyLog(JournalRow row, Topology topology) {
-        return unverified.electFromAnyLog(row, answers(row, topology), topology);
-    }
-
     /** A clean stop proves a disk current only by the controllers' metadata. A node that is just starting would show if that were old. */
     private boolean mayYetHearMore(JournalRow row, List<ReportedLog> answers, Topology topology) {
         return row.replicas().stream()

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import quire.controller.membership.FailureDetector;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
-import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 
 /** Elects a leader for a journal whose row is {@linkplain JournalRow#isUnverified from before a loss of metadata}. */
@@ -25,28 +24,26 @@ final class UnverifiedElection {
 
     /**
      * Nobody knows who was last in sync, and the controllers' own disks may well be old, so the only complete log may be that
-     * of any replica, and all must answer. One that has no log may have passed it on to any node. A single log will do if it
-     * was in sync when last heard of.
+     * of any replica, and all must answer or be declared lost. One that shows no log may have passed it on to any node. A single log
+     * will do only if it was in sync when last heard of, and every replica has answered.
      */
     Optional<JournalRow> elect(JournalRow row, List<ReportedLog> answers, Topology topology) {
         if (!isRollCallOver(row, answers, topology)) {
             return Optional.empty();
         }
-        List<ReportedLog> logs =
-                answers.stream().filter(answer -> answer.log().end() > 0).toList();
+        // An earlier loss may have given up another journal that had a forgotten one's id.
+        int firstEpoch = row.wasForgotten() ? row.lossEpoch() : 0;
+        List<ReportedLog> logs = answers.stream()
+                .filter(answer -> answer.log().end() > 0 && answer.log().lastEpoch() >= firstEpoch)
+                .toList();
         ReportedLog longest = Collections.max(answers, BY_LENGTH);
-        boolean enough =
-                (topology.nodes().values().stream().allMatch(NodeInfo::isRunning) || logs.size() == answers.size())
-                        && (logs.size() >= JournalRow.MIN_COPIES
-                                || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
-        return enough && !longest.isBelow(row.floor())
+        boolean isEveryLogHeard = logs.size() == row.replicas().size()
+                || topology.nodes().values().stream().allMatch(node -> node.isRunning() || node.isLost());
+        boolean isCorroborated = logs.size() >= JournalRow.MIN_COPIES
+                || (answers.size() == row.replicas().size()
+                        && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
+        return isEveryLogHeard && isCorroborated && !longest.isBelow(row.floor())
                 ? Optional.of(longest.asLeaderOf(settled(row, answers)))
-                : Optional.empty();
-    }
-
-    Optional<JournalRow> electFromAnyLog(JournalRow row, List<ReportedLog> answers, Topology topology) {
-        return isRollCallOver(row, answers, topology)
-                ? Optional.of(Collections.max(answers, BY_LENGTH).asLeaderOf(settled(row, answers)))
                 : Optional.empty();
     }
 
@@ -55,7 +52,10 @@ final class UnverifiedElection {
         boolean isEarly = answers.stream()
                 .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
         return !isEarly
-                && answers.size() >= row.replicas().size()
+                && answers.size()
+                        >= row.replicas().stream()
+                                .filter(node -> !topology.isLost(node))
+                                .count()
                 && topology.nodes().values().stream()
                         .noneMatch(node -> !node.isRunning() && detector.mayBeStarting(node));
     }

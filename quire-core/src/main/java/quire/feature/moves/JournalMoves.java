@@ -61,7 +61,7 @@ public final class JournalMoves implements JournalPart {
         this.toController = node::tellController;
         this.writers = new WriterReports(journal.id(), catalog, node::tellController);
         this.requests = new MoveRequests(journal, cluster, writers, node::tellController);
-        this.sealer = new PieceSealer(journal.replica(), catalog, cluster::position, journal::prepareSeal);
+        this.sealer = new PieceSealer(journal.replica(), cluster, journal::prepareSeal);
         this.source = new HandoffSource(journal, network, node::announceMove);
         this.continuer = new PieceContinuer(journal, cluster, network);
         this.repairer = new PieceRepairer(journal, cluster, sealer, source, continuer, node::tellController);
@@ -185,6 +185,7 @@ public final class JournalMoves implements JournalPart {
         continuer.forgetOutdated();
         if (log != null && isReady(log)) {
             continuer.askAgain();
+            sealer.recordCountIfMissing(log);
         }
     }
 

@@ -174,7 +174,7 @@ final class PieceContinuer {
             log.appendControl(new Payload.DeletePartitions(orphans));
         }
         if (!accepted.isEmpty()) {
-            log.appendControl(new Payload.MetadataSeen(cluster.position()));
+            log.appendControl(JournalCount.entryFor(cluster));
             log.appendControl(new Payload.ContinuePieces(accepted));
         }
     }

@@ -67,7 +67,7 @@ final class PieceRepairer {
         append(early, Payload.TrimSealed::new, log);
         repair(request.repairs(), log);
         // Once this commits, so has all that was in flight, and the report can't be a deposed leader's.
-        log.appendControl(new Payload.MetadataSeen(cluster.position())).thenAccept(outcome -> {
+        log.appendControl(JournalCount.entryFor(cluster)).thenAccept(outcome -> {
             if (outcome == Outcome.OK) {
                 List<HeldPiece> firsts = request.repairs().inquiries().stream()
                         .map(this::firstPieceOf)

@@ -4,11 +4,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import quire.model.PieceIds;
 import quire.model.entry.Payload;
 import quire.model.metadata.Catalog;
-import quire.model.metadata.MetadataPosition;
+import quire.model.metadata.ClusterState;
 import quire.model.metadata.Route;
 import quire.partition.Partition;
 import quire.spi.ControlLog;
@@ -20,16 +19,16 @@ final class PieceSealer {
 
     private final ReplicaView replica;
     private final Catalog catalog;
-    private final Supplier<MetadataPosition> metadata;
+    private final ClusterState cluster;
     private final LongConsumer beforeSeal;
     private final Set<Long> due = new LinkedHashSet<>();
     private boolean awaitsCommit;
 
-    PieceSealer(ReplicaView replica, Catalog catalog, Supplier<MetadataPosition> metadata, LongConsumer beforeSeal) {
+    PieceSealer(ReplicaView replica, ClusterState cluster, LongConsumer beforeSeal) {
         this.beforeSeal = beforeSeal;
         this.replica = replica;
-        this.catalog = catalog;
-        this.metadata = metadata;
+        this.catalog = cluster.catalog();
+        this.cluster = cluster;
     }
 
     void reconsiderAll() {
@@ -60,6 +59,14 @@ final class PieceSealer {
         due.removeIf(pieceId -> !isDue(pieceId));
     }
 
+    /** The seals from before cluster version 3 say nothing of the journals that their partitions went to. */
+    void recordCountIfMissing(ControlLog log) {
+        if (!awaitsCommit && JournalCount.isMissing(replica.state(), cluster)) {
+            awaitsCommit = true;
+            log.appendControl(JournalCount.entryFor(cluster)).thenRun(() -> awaitsCommit = false);
+        }
+    }
+
     void act(ControlLog log) {
         if (due.isEmpty() || awaitsCommit) {
             return;
@@ -69,7 +76,7 @@ final class PieceSealer {
         if (!pieceIds.isEmpty()) {
             awaitsCommit = true;
             pieceIds.forEach(beforeSeal::accept);
-            log.appendControl(new Payload.MetadataSeen(metadata.get()));
+            log.appendControl(JournalCount.entryFor(cluster));
             log.appendControl(new Payload.SealPieces(pieceIds)).thenRun(() -> awaitsCommit = false);
         }
     }

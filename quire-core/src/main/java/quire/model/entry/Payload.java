@@ -213,8 +213,10 @@ public sealed interface Payload
     /**
      * The leader had this metadata. It precedes each step of a move, so that a node's store is as good a witness of a lost
      * route as it is of a lost topic.
+     *
+     * @param journals how many it has, or 0 before cluster version 3
      */
-    record MetadataSeen(MetadataPosition position) implements Payload {}
+    record MetadataSeen(MetadataPosition position, @Since(3) int journals) implements Payload {}
 
     record DeletePartitions(List<Long> partitionIds) implements Payload {}
 
@@ -384,6 +386,7 @@ public sealed interface Payload
             .add(
                     16,
                     MetadataSeen.class,
-                    (m, out) -> out.struct(m.position(), MetadataPosition::write),
-                    in -> new MetadataSeen(in.struct(MetadataPosition::read)));
+                    (m, out) ->
+                            out.struct(m.position(), MetadataPosition::write).int32(m.journals()),
+                    in -> new MetadataSeen(in.struct(MetadataPosition::read), in.int32()));
 }

@@ -63,13 +63,6 @@ public record AcceptedLosses(long offsetFloor, List<Loss> latest, boolean holdsD
         return lastOf(journal) instanceof Loss loss && loss.follows(route, topic);
     }
 
-    /** Whether a loss of the journal was accepted together with the last loss of metadata, or after it. */
-    public boolean hasOneSinceThatOfMetadata(int journal) {
-        return lastOf(journal) instanceof Loss own
-                && lastOf(METADATA) instanceof Loss all
-                && own.version() >= all.version();
-    }
-
     private @Nullable Loss lastOf(int journal) {
         int at = Collections.binarySearch(latest, new Loss(journal, 0, 0), BY_JOURNAL);
         return at < 0 ? null : latest.get(at);

@@ -127,6 +127,11 @@ public record JournalRow(
                 && !inSync.stream().allMatch(Member::isPlaceholder);
     }
 
+    /** Whether it is unverified, and only the lost metadata knew it, so that nobody knows which disks were in sync. */
+    public boolean wasForgotten() {
+        return inSync.stream().allMatch(member -> member.equals(Member.withUnknownDisk(member.node())));
+    }
+
     /** Makes it {@linkplain #isUnverified unverified}, in an epoch above all that were lost. */
     public JournalRow unverified(int newEpoch) {
         List<Member> members = inSync.stream().map(Member::withoutIncarnation).toList();

@@ -13,6 +13,13 @@ public record Member(int node, long incarnation, long disk) {
     /** In the row of a node that {@linkplain NodeInfo#isLost is lost}. A real disk's number is positive. */
     static final long LOST_DISK = -1;
 
+    private static final long UNKNOWN_DISK = -2;
+
+    /** For a journal that only lost metadata knew. It matches none of the node's disks. */
+    public static Member withUnknownDisk(int node) {
+        return new Member(node, 0, UNKNOWN_DISK);
+    }
+
     /** Holds a node's place in an in-sync set, while matching none of its incarnations or disks. */
     public static Member placeholder(int node) {
         return new Member(node, 0, 0);

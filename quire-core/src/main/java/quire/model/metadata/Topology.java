@@ -95,8 +95,10 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
                     : "one of nodes " + others + " to run and catch up, since a write needs two copies";
         }
         if (row.isUnverified()) {
-            return "its logs to be compared, since the controllers have lost metadata: start every node that is down, with an"
-                    + " empty disk if its own is lost, and if it still waits, see `quire journal accept-loss`";
+            return (row.wasForgotten()
+                            ? "two of its logs, since only lost metadata knew it: start every node, also any that was added lately"
+                            : "its logs to be compared, since the controllers have lost metadata: start every node that is down")
+                    + ". For a node that is gone, run `quire node lost`, and if it still waits, see `quire journal accept-loss`";
         }
         List<Integer> members = row.inSync().stream().map(Member::node).sorted().toList();
         List<Integer> awaited = awaitedNodes(row);

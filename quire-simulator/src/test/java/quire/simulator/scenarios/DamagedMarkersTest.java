@@ -1,12 +1,11 @@
 package quire.simulator.scenarios;
 
-import quire.model.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.OffsetRange;
 import quire.model.entry.Abort;
 import quire.model.entry.Placeholder;
 import quire.simulator.SimulatedCluster;

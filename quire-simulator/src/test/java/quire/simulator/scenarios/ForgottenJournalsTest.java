@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Build;
 import quire.model.metadata.JournalKind;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -73,27 +75,137 @@ class ForgottenJournalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing that runs knows of that journal, so nobody waits for it",
-            withExceptions = AssertionError.class)
     void aCleanedTableKeepsItsOldKeysThoughAllItsJournalsNodesReturnLater() {
-        SimulatedCluster grown = SimulatedCluster.withNodes(3).start();
-        SimulatedPartition table = grown.createTopic("acme.prices", 1, CLEANED).getFirst();
-        table.produce("tea=1").awaitAcknowledged();
-        Runnable rollBack = grown.backUpControllers();
-        int added = grown.createJournalOnAddedNodes();
-        table.moveTo(added);
-        table.produce("milk=2").awaitAcknowledged();
-        grown.runFor(ofSeconds(10));
-        grown.retireNodesOf(added);
+        var story = new CleanedOnAddedNodes(SimulatedCluster.withNodes(3).start());
 
+        story.loseMetadataWhileItsNodesAreDown(3);
+
+        story.assertThatItWaitsAndThenKeepsItsKeys();
+    }
+
+    /** That one may be a replica that had fallen behind. */
+    @Test
+    void oneLogOfAForgottenJournalIsNotEnough() {
+        var story = new CleanedOnAddedNodes(SimulatedCluster.withNodes(3).start());
+
+        story.loseMetadataWhileItsNodesAreDown(2);
+
+        story.assertThatItWaitsAndThenKeepsItsKeys();
+    }
+
+    @Test
+    void twoLogsOfAForgottenJournalAreEnough() {
+        var story = new CleanedOnAddedNodes(SimulatedCluster.withNodes(3).start());
+
+        story.loseMetadataWhileItsNodesAreDown(1);
+
+        story.grown.healAndSettle();
+        assertThat(story.keys()).contains("tea=1");
+    }
+
+    @Test
+    void movesFromBeforeTheFinalisationAreCountedAtIt() {
+        var story = new CleanedOnAddedNodes(
+                SimulatedCluster.withNodes(3).unfinalised().start());
+        story.grown.giveNewNodes(Build.THIS);
+        for (SimulatedNode node : story.grown.nodes()) {
+            node.install(Build.THIS);
+            node.restart();
+            story.grown.healAndSettle();
+        }
+        assertThat(story.grown.administer(new AdminCommand.FinaliseUpgrade()).isOk())
+                .isTrue();
+        story.grown.runFor(ofSeconds(10));
+
+        story.loseMetadataWhileItsNodesAreDown(3);
+
+        story.assertThatItWaitsAndThenKeepsItsKeys();
+    }
+
+    /** The first forgotten journal's log is all that counts the second. */
+    @Test
+    void aJournalIsAwaitedThatOnlyAnotherForgottenOneCounts() {
+        var story = new CleanedOnAddedNodes(SimulatedCluster.withNodes(3).start());
+        IntStream.range(0, 3).forEach(_ -> story.grown.addNode());
+        story.grown.healAndSettle();
+        story.grown.createPartition("other.later");
+        story.grown.healAndSettle();
+        story.moveAndClean(story.grown.topology().journals().getLast().id());
+
+        story.loseMetadataWhileItsNodesAreDown(3);
+
+        story.assertThatItWaitsAndThenKeepsItsKeys();
+    }
+
+    @Test
+    void aNodeThatIsDeclaredLostHoldsUpNoJournalThatHasTwoLogs() {
+        SimulatedCluster six = SimulatedCluster.withNodes(6).start();
+        SimulatedPartition orders =
+                six.createPartitionOn("acme.orders", Map.of(), six.nodes().subList(3, 6));
+        orders.produce("paid").awaitAcknowledged();
+        Runnable rollBack = six.backUpControllers();
+        six.node(5).retire();
         rollBack.run();
-        grown.acceptLossInQuorum();
-        grown.healAndSettle();
-        grown.nodes().forEach(SimulatedNode::returnWithItsDisk);
-        grown.healAndSettle();
+        six.acceptLossInQuorum();
+        six.heal();
+        six.runFor(ofSeconds(30));
+        assertThat(orders.row().isUnverified()).isTrue();
 
-        assertThat(table.readRecords().stream().map(record -> record.text())).contains("tea=1");
+        six.node(5).declareLost();
+
+        six.runUntil(() -> !six.isAuditing() && orders.isServed(), ofSeconds(10));
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    /** A table has moved to a journal on three added nodes, and has been cleaned there. */
+    private static final class CleanedOnAddedNodes {
+        final SimulatedCluster grown;
+        private final SimulatedPartition table;
+        private final Runnable rollBack;
+        private int added;
+
+        CleanedOnAddedNodes(SimulatedCluster grown) {
+            this.grown = grown;
+            table = grown.createTopic("acme.prices", 1, CLEANED).getFirst();
+            table.produce("tea=1").awaitAcknowledged();
+            rollBack = grown.backUpControllers();
+            moveAndClean(grown.createJournalOnAddedNodes());
+        }
+
+        void moveAndClean(int journal) {
+            added = journal;
+            table.moveTo(added);
+            table.produce("milk=2").awaitAcknowledged();
+            grown.runFor(ofSeconds(10));
+        }
+
+        void loseMetadataWhileItsNodesAreDown(int count) {
+            grown.topology().journal(added).replicas().stream()
+                    .limit(count)
+                    .map(grown::node)
+                    .forEach(SimulatedNode::retire);
+            rollBack.run();
+            grown.acceptLossInQuorum();
+            for (int round = 0; round < 6; round++) {
+                grown.heal();
+                grown.runFor(ofSeconds(15));
+            }
+        }
+
+        void assertThatItWaitsAndThenKeepsItsKeys() {
+            assertThat(grown.isAuditing()).isTrue();
+            assertThat(grown.topology().waitingFor(grown.topology().journal(added)))
+                    .contains("two of its logs");
+
+            grown.nodes().forEach(SimulatedNode::returnWithItsDisk);
+            grown.healAndSettle();
+
+            assertThat(keys()).contains("tea=1");
+        }
+
+        List<String> keys() {
+            return table.readRecords().stream().map(record -> record.text()).toList();
+        }
     }
 
     @Test

@@ -115,11 +115,16 @@ class LostRoutesTest extends LossStory {
         int added = writeInANewJournalAndRollBack(hasLeftIt, cluster::retireNodesOf);
 
         cluster.acceptLossInQuorum();
+        cluster.acceptLossOfForgottenJournals();
         settle();
         write("last");
 
         assertThat(orders.consumeAll()).containsExactly("0", "last");
-        assertThat(orders.earlierPieces()).noneMatch(piece -> piece.journal() == added);
+        assertThat(orders.earlierPieces()).noneMatch(piece -> piece.journal() == added && !piece.isEmpty());
+        cluster.nodes().forEach(SimulatedNode::returnWithItsDisk);
+        settle();
+        assertThat(orders.consumeAll()).containsExactly("0", "last");
+        assertThat(isSetAside("there")).isTrue();
     }
 
     @ParameterizedTest
@@ -141,6 +146,7 @@ class LostRoutesTest extends LossStory {
                 hasLeftIt, added -> nodesOf(added).stream().skip(1).forEach(SimulatedNode::retire));
 
         cluster.acceptLossInQuorum();
+        cluster.acceptLossOfForgottenJournals();
         settle();
         write("last");
 
@@ -178,7 +184,10 @@ class LostRoutesTest extends LossStory {
         write("there");
         cluster.retireNodesOf(gone);
 
-        loseMetadata(rollBack);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        cluster.acceptLossOfForgottenJournals();
+        settle();
         write("last");
 
         assertThat(orders.consumeAll()).containsExactly("0", "there", "last");
@@ -224,9 +233,11 @@ class LostRoutesTest extends LossStory {
             orders.moveTo(journal);
             cluster.retireNodesOf(journal);
         });
+        cluster.network().leaveOutLogsFrom(added);
         cluster.acceptLossInQuorum();
         settle();
         write("since");
+        cluster.network().leaveOutLogsFrom(Integer.MAX_VALUE);
         cluster.backUpControllers().run();
         cluster.nodes().forEach(SimulatedNode::kill);
 

@@ -17,6 +17,7 @@ import quire.model.metadata.JournalKind;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
+import quire.system.Processes;
 import quire.system.TestCluster;
 
 /** The controllers go back to before three nodes were added, to whose journal a partition has moved. */
@@ -64,6 +65,33 @@ class ForgottenNodesTest {
         assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("early\non the fork\n");
         assertThat(cluster.nodes())
                 .anyMatch(node -> node.get("/api/node").body().contains("given-up files"));
+    }
+
+    @Test
+    void theLossWaitsForAJournalThatNoRunningNodeHolds() throws IOException {
+        cluster.createTopic("orders", 1);
+        write("early");
+        backUp();
+        int added = moveToAddedNodes();
+        write("there");
+        cluster.killAll();
+        for (NodeProcess node : cluster.controllerNodes()) {
+            Directories.delete(node.data().resolve("controller"));
+            Files.move(backupOf(node).resolve("controller"), node.data().resolve("controller"));
+            node.start();
+        }
+        Await.until("they halt", LIMIT, () -> cluster.quire("status").out().contains("metadata has gone back"));
+
+        Processes.Result refused = cluster.quire("controller", "accept-loss", "--yes");
+
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.err())
+                .contains("WERE ADDED SINCE")
+                .containsPattern("--lost-journals (\\d+,)*" + added + "\\b");
+        cluster.startStopped();
+        Await.until("the loss is accepted", LIMIT, () -> succeeds("controller", "accept-loss", "--yes"));
+        cluster.awaitReady();
+        assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("early\nthere\n");
     }
 
     private void write(String text) {

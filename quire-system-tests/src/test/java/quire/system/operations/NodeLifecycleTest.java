@@ -108,9 +108,12 @@ class NodeLifecycleTest {
         assertThat(cluster.node(1).get("/health/ready").body()).contains("controller 3");
 
         Result unconfirmed = cluster.quire("controller", "accept-loss");
-        assertThat(unconfirmed.err()).contains("WARNING", "--yes");
+        assertThat(unconfirmed.err()).contains("WARNING", "--lost-nodes 3");
+        assertThat(cluster.quire("controller", "accept-loss", "--lost-nodes", "3")
+                        .err())
+                .contains("--yes");
         assertThat(status().controller()).isNull();
-        cluster.quire("controller", "accept-loss", "--yes").checked();
+        cluster.quire("controller", "accept-loss", "--lost-nodes", "3", "--yes").checked();
 
         Await.until("no journal has a leader", LIMIT, () -> {
             List<ClusterReport.Journal> journals = status().journals();
