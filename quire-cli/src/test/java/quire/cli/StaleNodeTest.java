@@ -84,7 +84,7 @@ class StaleNodeTest {
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     void aNodeIsNotDrainedWhileItMayHoldTheOnlyCopyOfSomeUsage() {
         var holding = new NodeStatusReport(
-                7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of(), false, null, List.of());
+                7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of(), false, null, List.of(), List.of());
         afterOrder = report(true, drained(NodeState.READY, holding));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
 
@@ -118,6 +118,7 @@ class StaleNodeTest {
                 Set.of(),
                 false,
                 null,
+                List.of(),
                 List.of());
         afterOrder = report(true, drained(NodeState.READY, own));
         return quire("decommission 7 --timeout 0");

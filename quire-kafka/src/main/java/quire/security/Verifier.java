@@ -58,6 +58,17 @@ public final class Verifier {
         return HexFormat.of().formatHex(random(PASSWORD_BYTES));
     }
 
+    /** Why somebody may not choose that password; empty if they may. */
+    public static Optional<String> objectionTo(String password) {
+        if (password.length() < 12 || password.length() > 256) {
+            return Optional.of("a password must have from 12 to 256 characters");
+        }
+        if (password.chars().anyMatch(Character::isISOControl)) {
+            return Optional.of("the password has a line break, a tab or another control character in it");
+        }
+        return Optional.empty();
+    }
+
     public static Verifier of(String password) {
         byte[] salt = random(SALT_BYTES);
         int iterations = Credential.MIN_ITERATIONS;

@@ -26,6 +26,14 @@ public record GroupDetails(
         List<Member> members,
         List<Partition> partitions) {
 
+    /** The part of the lag that is certain. Only its consumers know where they began in a partition that has no commit. */
+    public long committedLag() {
+        return partitions.stream()
+                .filter(partition -> partition.committed() != null)
+                .mapToLong(Partition::lag)
+                .sum();
+    }
+
     public record Member(String id, String client, String host) {
         /** Clients choose their ids, of up to 32 KiB. */
         private static final int LONGEST_ID = 400;

@@ -204,7 +204,9 @@ public final class HttpAuthenticator {
             InetAddress from,
             String call) {
         return switch (verdict) {
-            case WRONG, SUSPENDED -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
+            case WRONG -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
+            case SUSPENDED ->
+                throw new ApiException(ApiException.UNAUTHORIZED, "an operator has suspended this tenant");
             case TOO_MANY_FAILURES ->
                 throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
             case UNSURE ->

@@ -58,6 +58,7 @@ final class HttpRoutes {
     /** Of other nodes' lists and bills. Tenants cause them, so they must take no room from reports. */
     private static final int SHARES_AT_ONCE = 64;
 
+    private final RouteTable table = new RouteTable(request -> completedFuture(ConsoleFiles.serve(request)));
     private final NodeView node;
     private final HealthChecks health;
     private final OperatorCommands orders;
@@ -85,15 +86,20 @@ final class HttpRoutes {
         this.lists = new ListRoutes(node, inventory);
         this.clients = new ClientRoutes(node, inventory);
         this.account = new AccountRoutes(node, usage);
+        addNodeRoutes();
+        addConsoleRoutes();
+        addOperatorRoutes();
+        addBucketRoutes();
+        addTenantRoutes();
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
     CompletableFuture<Response> answer(Request request) {
         if (!request.method().equals("POST") || !request.pass().caller().isUnrestricted()) {
-            return route(request);
+            return table.answer(request);
         }
         // An operator's order may be refused before it gets to where its outcome is recorded.
-        return completedFuture(request).thenCompose(this::route).whenComplete((_, failure) -> {
+        return completedFuture(request).thenCompose(table::answer).whenComplete((_, failure) -> {
             if (failure != null) {
                 request.pass()
                         .audit(
@@ -105,117 +111,161 @@ final class HttpRoutes {
         });
     }
 
-    private CompletableFuture<Response> route(Request request) {
-        return switch (request.method() + " " + request.path()) {
-            case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
-            case "GET /health/serving" ->
-                node.broker().cluster().topology().isWithheld(node.broker().nodeId())
+    private void addNodeRoutes() {
+        // Other people's probes may add parameters, and a refusal would take the node out of service.
+        table.add("GET /health/live?*", _ -> health.report().thenApply(_ -> Response.text(Response.OK, "live")));
+        table.add(
+                "GET /health/serving?*",
+                _ -> node.broker().cluster().topology().isWithheld(node.broker().nodeId())
                         ? WatchedFuture.completedFuture(Response.text(
                                 ApiException.UNAVAILABLE, "this node " + NodeCondition.EXPIRED_CERTIFICATE.phrase()))
                         : health.report()
-                                .thenApply(report -> serving(report.engine().standing()));
-            case "GET /health/ready" -> health.report().thenApply(HttpRoutes::readiness);
-            case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node, inventory));
-            case "GET /api/node" ->
-                within(reports, () -> Response.json(NodeStatusReport.take(node, request.flag("links"))));
-            case "GET /api/cluster" -> surveying(() -> Response.json(cluster()));
-            case "GET /api/door" ->
-                within(
+                                .thenApply(report -> serving(report.engine().standing())));
+        table.add("GET /health/ready?*", _ -> health.report().thenApply(HttpRoutes::readiness));
+        table.add("GET /metrics?*", _ -> slowly(() -> Metrics.scrape(report(), node, inventory)));
+        table.add(
+                "GET /api/node?links",
+                request -> within(reports, () -> Response.json(NodeStatusReport.take(node, request.flag("links")))));
+        table.add("GET /api/cluster", _ -> surveying(() -> Response.json(cluster())));
+        table.add(
+                "GET /api/door?unless",
+                request -> within(
                         reports,
                         () -> Response.json(
-                                DoorReport.awaitChange(node, request.has("unless") ? request.text("unless") : "")));
-            case "GET /api/safe-to-stop" -> surveying(() -> Response.json(safeToStop(request.number("node"))));
-            case "GET /api/stray-nodes" -> surveying(() -> Response.json(StrayNodes.find(node)));
-            case "GET /api/session" -> forConsole(request, account::identity);
-            case HttpAuthenticator.LOG_IN ->
-                completedFuture(Response.json(Map.of("token", request.pass().session())));
-            case HttpAuthenticator.LOG_OUT -> completedFuture(Response.json(true));
-            case "GET /api/search" -> forConsole(request, lists::search);
-            case "GET /api/list/tenants" -> forConsole(request, lists::tenants);
-            case "GET /api/list/topics" -> forConsole(request, lists::topics);
-            case "GET /api/list/groups" -> forConsole(request, lists::groups);
-            case "GET /api/list/queues" -> forConsole(request, lists::queues);
-            case "GET /api/topic" -> forConsole(request, clients::topic);
-            case "GET /api/topic/messages" -> forConsole(request, clients::messages);
-            case "GET /api/group" -> forConsole(request, clients::group);
-            case "POST /api/group/seek" -> forConsole(request, clients::seek);
-            case "GET /api/queue" -> forConsole(request, clients::queue);
-            case "POST /api/queue/redrive" -> forConsole(request, clients::redrive);
-            case "GET /api/account" -> forConsole(request, account::describe);
-            case "GET /api/account/bills" -> forConsole(request, account::bills);
-            case "GET /api/account/refusals" -> forConsole(request, account::refusals);
-            case "GET /api/node/inventory" ->
-                within(
+                                DoorReport.awaitChange(node, request.has("unless") ? request.text("unless") : ""))));
+        table.add(
+                "GET /api/safe-to-stop?node",
+                request -> surveying(() -> Response.json(safeToStop(request.number("node")))));
+        table.add("GET /api/stray-nodes", _ -> surveying(() -> Response.json(StrayNodes.find(node))));
+    }
+
+    private void addConsoleRoutes() {
+        table.add("GET /api/session", forConsole(account::identity));
+        table.add(
+                HttpAuthenticator.LOG_IN,
+                request -> completedFuture(
+                        Response.json(Map.of("token", request.pass().session()))));
+        table.add(HttpAuthenticator.LOG_OUT, _ -> completedFuture(Response.json(true)));
+        table.add("GET /api/search?q&tenant", forConsole(lists::search));
+        table.add("GET /api/list/tenants?q&tenant&topic&page&sort", forConsole(lists::tenants));
+        table.add("GET /api/list/topics?q&tenant&topic&page&sort", forConsole(lists::topics));
+        table.add("GET /api/list/groups?q&tenant&topic&page&sort", forConsole(lists::groups));
+        table.add("GET /api/list/queues?q&tenant&topic&page&sort", forConsole(lists::queues));
+        table.add("GET /api/topic?name&page", forConsole(clients::topic));
+        table.add("GET /api/topic/messages?name&partition&from&q", forConsole(clients::messages));
+        table.add("GET /api/group?name&page&sort", forConsole(clients::group));
+        table.add("POST /api/group/seek?name&to&topic&partition&back-only&dry-run", forConsole(clients::seek));
+        table.add("GET /api/queue?name&page&sort", forConsole(clients::queue));
+        table.add("POST /api/queue/redrive?name&count&dry-run", forConsole(clients::redrive));
+        table.add("GET /api/account?tenant", forConsole(account::describe));
+        table.add("GET /api/account/bills?tenant&from&to", forConsole(account::bills));
+        table.add("GET /api/account/refusals?tenant", forConsole(account::refusals));
+        table.add(
+                "GET /api/node/inventory?tenant",
+                request -> within(
                         shares,
                         () -> Response.bytes(
                                 InventoryShare.of(node, request.has("tenant") ? request.text("tenant") : null)
-                                        .encode()));
-            case "GET /api/node/refusals" ->
-                within(
+                                        .encode())));
+        table.add(
+                "GET /api/node/refusals?tenant&id",
+                request -> within(
                         shares,
                         () -> Response.json(
-                                node.accounts().refusals.of(request.text("tenant"), request.longNumber("id"))));
-            case "GET /api/topic/pieces" ->
-                slowly(() -> Response.json(new PieceSurvey(node).ofCluster(node.syncedTopic(request.text("name")))));
-            case "GET /api/node/pieces" ->
-                slowly(() -> Response.json(new PieceSurvey(node).ofThisNode(request.longNumber("topic"))));
-            case "GET /api/node/settings" ->
-                slowly(() -> Response.json(node.liveSettings().values()));
-            case "POST /api/node/settings" -> slowly(() -> changeSettings(request));
-            case "GET /api/node/holdings" -> slowly(() -> Response.json(node.holdings()));
-            case "GET /api/node/catalog" -> slowly(() -> Response.json(CatalogReport.ofNode(node)));
-            case "GET /api/controller/catalog" -> slowly(() -> Response.json(CatalogReport.ofController(node)));
-            case "GET /api/controller/forks" -> slowly(() -> Response.json(ForkReport.of(node.undecidedForks())));
-            case "POST /api/controller/keep-side" -> slowly(() -> keepSide(request));
-            case "POST /api/topic/move" -> slowly(() -> Response.json(OperatorMove.serve(node, request)));
+                                node.accounts().refusals.of(request.text("tenant"), request.longNumber("id")))));
+    }
 
-            case "GET /api/upgrade" -> slowly(() -> Response.json(UpgradeReport.of(node.broker())));
-            case "POST /api/upgrade/finalize" -> orders.give(request, new AdminCommand.FinaliseUpgrade());
-            case "POST /api/duty" ->
-                orders.give(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
-            case "POST /api/node/lost" -> orders.give(request, new AdminCommand.DeclareLost(request.number("node")));
-            case "POST /api/node/trust-copies" -> orders.give(request, new AdminCommand.TrustCopies());
-            case "POST /api/controller/set" ->
-                orders.give(request, new AdminCommand.SetControllers(ControllerList.parse(request.text("nodes"))));
-            case "POST /api/journal/accept-loss" ->
-                orders.give(request, new AdminCommand.AcceptLoss(request.number("journal")));
-            case "POST /api/node/give-up-archives" -> slowly(() -> giveUpArchives(request));
-            case "POST /api/controller/accept-loss" -> slowly(() -> acceptControllerLoss(request));
-            case "GET /api/node/tier" -> slowly(bucket::status);
-            case "GET /api/node/tier/verify" -> slowly(() -> bucket.verify(request));
-            case "POST /api/tier/resume-deletion" -> orders.give(request, new AdminCommand.ResumeDeletions());
-            case "POST /api/tier/take-over" -> slowly(() -> bucket.takeOver(request));
-            case "POST /api/restore" -> slowly(() -> bucket.startRestore(request));
-            case "GET /api/restore" -> slowly(bucket::restoreProgress);
-            case "GET /api/tenants" -> slowly(tenants::list);
-            case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
-            case "GET /api/usage" -> slowly(() -> usage.totals(request));
-            case "POST /api/usage/save" -> slowly(usage::save);
-            case "GET /api/bills" -> slowly(() -> Response.json(usage.bills(BillQuery.of(request))));
-            case "GET /api/node/bills" ->
-                within(shares, () -> Response.json(usage.billsFromArchive(BillQuery.of(request))));
-            case "GET /api/node/ledgers" -> within(shares, () -> usage.ledgers(request));
-            case "POST /api/tenants" -> slowly(() -> tenants.create(request));
-            case "POST /api/tenant/delete" ->
-                slowly(() -> orders.revoke(request, request.text("name"), () -> tenants.delete(request)));
-            case "POST /api/tenant/suspend" -> orders.give(request, TenantRoutes.setSuspended(request, true));
-            case "POST /api/tenant/resume" -> orders.give(request, TenantRoutes.setSuspended(request, false));
-            case "POST /api/login" ->
-                slowly(() -> orders.give(request, tenants.putLogin(request)).join());
-            case "POST /api/login/revoke" ->
-                slowly(() ->
-                        orders.revoke(request, Login.tenantOf(request.text("name")), () -> tenants.revoke(request)));
-            case "POST /api/quotas" -> orders.give(request, TenantRoutes.setQuotas(request));
-            default -> completedFuture(ConsoleFiles.serve(request));
-        };
+    private void addOperatorRoutes() {
+        table.add(
+                "GET /api/topic/pieces?name",
+                request -> slowly(
+                        () -> Response.json(new PieceSurvey(node).ofCluster(node.syncedTopic(request.text("name"))))));
+        table.add(
+                "GET /api/node/pieces?topic",
+                request -> slowly(() -> Response.json(new PieceSurvey(node).ofThisNode(request.longNumber("topic")))));
+        table.add(
+                "GET /api/node/settings",
+                _ -> slowly(() -> Response.json(node.liveSettings().values())));
+        table.add("POST /api/node/settings?*", request -> slowly(() -> changeSettings(request)));
+        table.add("GET /api/node/holdings", _ -> slowly(() -> Response.json(node.holdings())));
+        table.add("GET /api/node/catalog", _ -> slowly(() -> Response.json(CatalogReport.ofNode(node))));
+        table.add("GET /api/controller/catalog", _ -> slowly(() -> Response.json(CatalogReport.ofController(node))));
+        table.add("GET /api/controller/forks", _ -> slowly(() -> Response.json(ForkReport.of(node.undecidedForks()))));
+        table.add("POST /api/controller/keep-side?side&digest&partition", request -> slowly(() -> keepSide(request)));
+        table.add(
+                "POST /api/topic/move?name&partition&journal&node&dry-run",
+                request -> slowly(() -> Response.json(OperatorMove.serve(node, request))));
+        table.add("GET /api/upgrade", _ -> slowly(() -> Response.json(UpgradeReport.of(node.broker()))));
+        table.add("POST /api/upgrade/finalize", request -> orders.give(request, new AdminCommand.FinaliseUpgrade()));
+        table.add(
+                "POST /api/duty?node&duty",
+                request -> orders.give(request, new AdminCommand.SetDuty(request.number("node"), duty(request))));
+        table.add(
+                "POST /api/node/lost?node",
+                request -> orders.give(request, new AdminCommand.DeclareLost(request.number("node"))));
+        table.add("POST /api/node/trust-copies", request -> orders.give(request, new AdminCommand.TrustCopies()));
+        table.add(
+                "POST /api/controller/set?nodes",
+                request -> orders.give(
+                        request, new AdminCommand.SetControllers(ControllerList.parse(request.text("nodes")))));
+        table.add(
+                "POST /api/journal/accept-loss?journal",
+                request -> orders.give(request, new AdminCommand.AcceptLoss(request.number("journal"))));
+        table.add("POST /api/node/give-up-archives?journal", request -> slowly(() -> giveUpArchives(request)));
+        table.add(
+                "POST /api/controller/accept-loss?cluster-id", request -> slowly(() -> acceptControllerLoss(request)));
+    }
+
+    private void addBucketRoutes() {
+        table.add("GET /api/node/tier", _ -> slowly(bucket::status));
+        table.add("GET /api/node/tier/verify?journal&from&quick", request -> slowly(() -> bucket.verify(request)));
+        table.add(
+                "POST /api/tier/resume-deletion", request -> orders.give(request, new AdminCommand.ResumeDeletions()));
+        table.add("POST /api/tier/take-over?stopped", request -> slowly(() -> bucket.takeOver(request)));
+        table.add(
+                "POST /api/restore?prefix&as-of&accept-missing", request -> slowly(() -> bucket.startRestore(request)));
+        table.add("GET /api/restore", _ -> slowly(bucket::restoreProgress));
+    }
+
+    private void addTenantRoutes() {
+        table.add("GET /api/tenants", _ -> slowly(tenants::list));
+        table.add("GET /api/tenant?name", request -> slowly(() -> tenants.describe(request)));
+        table.add("GET /api/usage?tenant", request -> slowly(() -> usage.totals(request)));
+        table.add("POST /api/usage/save", _ -> slowly(usage::save));
+        table.add(
+                "GET /api/bills?tenant&part&from&to",
+                request -> slowly(() -> Response.json(usage.bills(BillQuery.of(request)))));
+        table.add(
+                "GET /api/node/bills?tenant&part&from&to",
+                request -> within(shares, () -> Response.json(usage.billsFromArchive(BillQuery.of(request)))));
+        table.add("GET /api/node/ledgers?tenant&part&from&to", request -> within(shares, () -> usage.ledgers(request)));
+        table.addWithBody("POST /api/tenants?adopt-topics", request -> slowly(() -> tenants.create(request)));
+        table.add(
+                "POST /api/tenant/delete?name&with-topics",
+                request -> slowly(() -> orders.revoke(request, request.text("name"), () -> tenants.delete(request))));
+        table.add(
+                "POST /api/tenant/suspend?name",
+                request -> orders.give(request, TenantRoutes.setSuspended(request, true)));
+        table.add(
+                "POST /api/tenant/resume?name",
+                request -> orders.give(request, TenantRoutes.setSuspended(request, false)));
+        table.addWithBody(
+                "POST /api/login?new",
+                request -> slowly(
+                        () -> orders.give(request, tenants.putLogin(request)).join()));
+        table.add(
+                "POST /api/login/revoke?name",
+                request -> slowly(() ->
+                        orders.revoke(request, Login.tenantOf(request.text("name")), () -> tenants.revoke(request))));
+        table.add("POST /api/quotas?*", request -> orders.give(request, TenantRoutes.setQuotas(request)));
     }
 
     private CompletableFuture<Response> slowly(Supplier<Response> work) {
         return within(slowRequests, work);
     }
 
-    private CompletableFuture<Response> forConsole(Request request, Function<Request, Response> work) {
-        return within(
+    private RouteTable.Handler forConsole(Function<Request, Response> work) {
+        return request -> within(
                 request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> work.apply(request));
     }
 

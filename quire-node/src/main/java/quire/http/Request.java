@@ -1,6 +1,5 @@
 package quire.http;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -30,17 +29,16 @@ public record Request(
     }
 
     public <T> T json(Class<T> type) {
-        try {
-            return Json.read(body, type);
-        } catch (IOException _) {
-            throw new ApiException(ApiException.BAD_REQUEST, "the body isn't the JSON that " + path + " takes");
-        }
+        return Json.readRequest(path, body, type);
     }
 
     public String text(String name) {
         List<String> values = parameters.get(name);
         if (values == null) {
             throw new ApiException(ApiException.BAD_REQUEST, path + " needs the parameter " + name);
+        }
+        if (values.stream().distinct().count() > 1) {
+            throw new ApiException(ApiException.BAD_REQUEST, path + " takes only one " + name);
         }
         return values.getFirst();
     }

@@ -81,10 +81,11 @@ public final class GroupCommand {
             }
             var people = new Table("MEMBER", "CLIENT", "HOST");
             details.members().forEach(member -> people.row(member.id(), member.client(), member.host()));
-            return "%s is %s, with a lag of %d. Protocol: %s. Coordinator: node %d.\n\n%s%s"
+            return "%s is %s, with a lag of %s%d. Protocol: %s. Coordinator: node %d.\n\n%s%s"
                     .formatted(
                             details.group(),
                             details.state(),
+                            details.lag() > details.committedLag() ? "up to " : "",
                             details.lag(),
                             details.protocol(),
                             details.coordinator(),

@@ -26,12 +26,9 @@ public final class Password {
     }
 
     public static String checked(String password, TextFile file, long line) {
-        if (password.length() < 12 || password.length() > 256) {
-            throw file.error(line, "a password must have from 12 to 256 characters");
-        }
-        if (password.chars().anyMatch(Character::isISOControl)) {
-            throw file.error(line, "the password has a line break, a tab or another control character in it");
-        }
+        Verifier.objectionTo(password).ifPresent(objection -> {
+            throw file.error(line, objection);
+        });
         return password;
     }
 

@@ -103,8 +103,7 @@ public final class TenantCommands {
             String secret = password.get();
             ClientSettings.Writer files = settings.prepare(api.bootstrap);
             String refusal = tenants.create(
-                            List.of(new TenantReport.Wanted(
-                                    name, Verifier.of(secret).encode(), style.names())),
+                            List.of(TenantReport.Wanted.withVerifier(name, Verifier.of(secret), style.names())),
                             adoption.isWanted)
                     .getFirst();
             if (!refusal.isEmpty()) {

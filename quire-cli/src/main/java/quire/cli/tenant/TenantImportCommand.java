@@ -89,8 +89,8 @@ final class TenantImportCommand implements Callable<Integer> {
     private int create(List<Row> rows, TenantClient tenants) throws IOException {
         List<String> refusals = tenants.create(
                 rows.parallelStream()
-                        .map(row -> new TenantReport.Wanted(
-                                row.name, Verifier.of(row.password).encode(), style.names()))
+                        .map(row ->
+                                TenantReport.Wanted.withVerifier(row.name, Verifier.of(row.password), style.names()))
                         .toList(),
                 adoption.isWanted);
         for (int i = 0; i < rows.size(); i++) {

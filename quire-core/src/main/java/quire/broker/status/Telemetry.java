@@ -1,24 +1,16 @@
 package quire.broker.status;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.TenantLoad;
+import quire.broker.BusiestTenants;
 import quire.model.Histogram;
-import quire.model.Ticks;
 import quire.model.entry.BatchBytes;
 import quire.protocol.NodeReport.Commits;
 import quire.spi.EngineConfig;
 
 /** What the engine counts for operators. Plain fields, since only its thread touches them. */
 public final class Telemetry {
-    private static final int BUSIEST_KEPT = 10;
-    private static final int SAMPLE_SECONDS = 2;
-
-    /** Tenants are charged only each time this many bytes have passed, which finds the busy ones at little cost. */
-    private static final int SAMPLE_BYTES = 8 << 10;
-
     public long refusals;
     public long inSyncChanges;
     public long replicationMessages;
@@ -32,10 +24,8 @@ public final class Telemetry {
     private final Histogram.Recorder ackLatency = new Histogram.Recorder();
     private final FailoverTimer failovers;
     private final Timeline timeline = new Timeline();
-    private final Map<String, Long> sampledBytes = new HashMap<>();
-    private List<TenantLoad> busiest = List.of();
+    private final BusiestTenants writers = new BusiestTenants();
     private Commits reported = new Commits(0, 0);
-    private long tick;
 
     public Telemetry(EngineConfig config) {
         this.failovers = new FailoverTimer(config);
@@ -50,10 +40,7 @@ public final class Telemetry {
     }
 
     public void acknowledged(String tenant, BatchBytes batch, long tookNanos) {
-        long samples = (bytes + batch.length()) / SAMPLE_BYTES - bytes / SAMPLE_BYTES;
-        if (samples > 0) {
-            sampledBytes.merge(tenant, samples * SAMPLE_BYTES, Long::sum);
-        }
+        writers.add(tenant, batch.length());
         batches++;
         messages += batch.recordCount();
         bytes += batch.length();
@@ -74,14 +61,7 @@ public final class Telemetry {
 
     public void tick(long nowNanos) {
         failovers.tell(text -> timeline.noteOwn(text, nowNanos));
-        if (++tick % (SAMPLE_SECONDS * Ticks.PER_SECOND) == 0) {
-            busiest = sampledBytes.entrySet().stream()
-                    .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-                    .limit(BUSIEST_KEPT)
-                    .map(entry -> new TenantLoad(entry.getKey(), entry.getValue() / SAMPLE_SECONDS))
-                    .toList();
-            sampledBytes.clear();
-        }
+        writers.advanceTo(nowNanos);
     }
 
     public Counters counters() {
@@ -101,6 +81,6 @@ public final class Telemetry {
     }
 
     public List<TenantLoad> busiestTenants() {
-        return busiest;
+        return writers.rates();
     }
 }

@@ -32,6 +32,7 @@ public final class Catalog {
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> partitionsByHome = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> groupShardsByJournal = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> pinnedByJournal = new ConcurrentHashMap<>();
     private final Int2ObjectMap<LongSet> movedInto = new Int2ObjectOpenHashMap<>();
     private volatile TopicIndex topics = new TopicIndex();
@@ -168,6 +169,11 @@ public final class Catalog {
         return firstProducerIdAfterRebirths;
     }
 
+    /** Of the hidden topic that holds the groups. {@link #partitionsIn} counts them too. */
+    public int groupShardsIn(int journal) {
+        return groupShardsByJournal.getOrDefault(journal, 0);
+    }
+
     public int partitionsIn(int journal) {
         return partitionsByJournal.getOrDefault(journal, 0);
     }
@@ -279,6 +285,9 @@ public final class Catalog {
         if (topic.keepsLeaders()) {
             pinnedByJournal.merge(route.journal(), sign, Integer::sum);
         }
+        if (topic.name().equals(Topic.GROUPS)) {
+            groupShardsByJournal.merge(route.journal(), sign, Integer::sum);
+        }
         partitionsByJournal.merge(route.journal(), sign, Integer::sum);
         partitionsByHome.merge(route.home(), sign, Integer::sum);
     }
@@ -322,6 +331,7 @@ public final class Catalog {
         tenants.advanceTo(List.copyOf(other.tenants.rows()), List.copyOf(other.tenants.aclRows()), observer);
         partitionsByJournal.putAll(other.partitionsByJournal);
         partitionsByHome.putAll(other.partitionsByHome);
+        groupShardsByJournal.putAll(other.groupShardsByJournal);
         pinnedByJournal.putAll(other.pinnedByJournal);
         movedInto.putAll(other.movedInto);
         partitionCount = other.partitionCount;

@@ -22,7 +22,7 @@ import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
 import quire.security.Verifier;
 
-/** The URLs about tenants. Passwords never come this way, only their verifiers. Calls block. */
+/** The URLs about tenants. A password goes no further than this class: the controller gets its verifier. Calls block. */
 public record TenantRoutes(NodeView node, OperatorCommands orders) {
     private static final SecureRandom SALTS = new SecureRandom();
 
@@ -49,9 +49,9 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
                                 ApiException.BAD_REQUEST,
                                 "each tenant needs a name, which can't be " + Tenant.DEFAULTS);
                     }
-                    List<Login> logins = wanted.verifier() == null
-                            ? List.of()
-                            : List.of(login(wanted, wanted.names() != TenantReport.Names.FULL));
+                    List<Login> logins = wanted.hasLogin()
+                            ? List.of(login(wanted, wanted.names() != TenantReport.Names.FULL))
+                            : List.of();
                     return new TenantCommand.Create(
                             new Tenant(nameOf(wanted), logins, Map.of()),
                             SALTS.nextLong(),
@@ -132,11 +132,24 @@ public record TenantRoutes(NodeView node, OperatorCommands orders) {
     }
 
     private static Login login(TenantReport.Wanted wanted, boolean shortNames) {
+        return new Login(
+                nameOf(wanted),
+                verifierOf(wanted).encode(),
+                shortNames && !Login.tenantOf(nameOf(wanted)).equals(Topic.DEFAULT_TENANT));
+    }
+
+    private static Verifier verifierOf(TenantReport.Wanted wanted) {
+        if ((wanted.password() == null) == (wanted.verifier() == null)) {
+            throw new ApiException(ApiException.BAD_REQUEST, wanted.name() + " needs either a password or a verifier");
+        }
+        if (wanted.password() instanceof String password) {
+            Verifier.objectionTo(password).ifPresent(objection -> {
+                throw new ApiException(ApiException.BAD_REQUEST, wanted.name() + ": " + objection);
+            });
+            return Verifier.of(password);
+        }
         try {
-            return new Login(
-                    nameOf(wanted),
-                    Verifier.decode(Objects.toString(wanted.verifier(), "")).encode(),
-                    shortNames && !Login.tenantOf(nameOf(wanted)).equals(Topic.DEFAULT_TENANT));
+            return Verifier.decode(Objects.requireNonNull(wanted.verifier()));
         } catch (IllegalArgumentException _) {
             throw new ApiException(ApiException.BAD_REQUEST, "the verifier of " + wanted.name() + " is malformed");
         }

@@ -30,6 +30,9 @@ public record BillQuery(@Nullable String tenant, int part, Instant from, Instant
         if (!from.isBefore(to) || to.isAfter(from.plus(LONGEST))) {
             throw new InputException("to must be after from, by " + LONGEST.toDays() + " days at most");
         }
+        if (request.has("tenant") && request.has("part")) {
+            throw new InputException("give either tenant or part, not both");
+        }
         if (request.has("tenant")) {
             return ofTenant(request.text("tenant"), from, to);
         }

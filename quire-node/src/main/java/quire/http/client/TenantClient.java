@@ -64,7 +64,7 @@ public record TenantClient(ApiClient node) {
         node.call(
                 "POST",
                 "api/login" + (isNew ? "?new" : ""),
-                Json.write(new TenantReport.Wanted(login, verifier.encode(), names)));
+                Json.write(TenantReport.Wanted.withVerifier(login, verifier, names)));
     }
 
     public void revoke(String login) throws IOException {

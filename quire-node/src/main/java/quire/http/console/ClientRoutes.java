@@ -56,6 +56,7 @@ public final class ClientRoutes {
             String protocol,
             String state,
             long lag,
+            long committedLag,
             int memberCount,
             List<GroupDetails.Member> members,
             List<String> topics,
@@ -125,6 +126,7 @@ public final class ClientRoutes {
                     group.protocol(),
                     group.state(),
                     group.lag(),
+                    group.committedLag(),
                     group.members().size(),
                     group.members().stream().limit(MEMBERS_SHOWN).toList(),
                     group.partitions().stream()

@@ -38,20 +38,22 @@ public final class Diagnosis {
     private static final int STUCK_MOVES_NAMED = 3;
 
     private final ClusterSurvey survey;
+    private final Catalog catalog;
     private final List<String> grave = new ArrayList<>();
     private final List<String> lesser = new ArrayList<>();
 
-    private Diagnosis(ClusterSurvey survey) {
+    private Diagnosis(ClusterSurvey survey, Catalog catalog) {
         this.survey = survey;
+        this.catalog = catalog;
     }
 
     public static ClusterReport of(ClusterSurvey survey, Catalog catalog, int askedNode) {
-        return new Diagnosis(survey).report(catalog, askedNode);
+        return new Diagnosis(survey, catalog).report(askedNode);
     }
 
-    private ClusterReport report(Catalog catalog, int askedNode) {
+    private ClusterReport report(int askedNode) {
         List<Journal> journals = survey.topology().journals().stream()
-                .map(row -> journal(row, catalog.partitionsIn(row.id())))
+                .map(row -> journal(row, catalog.partitionsIn(row.id()) - catalog.groupShardsIn(row.id())))
                 .toList();
         var ids = new TreeSet<>(survey.addresses().keySet());
         ids.add(askedNode);
@@ -290,10 +292,16 @@ public final class Diagnosis {
         return survey.topology().node(node) instanceof NodeInfo known ? known.rack() : "";
     }
 
-    private static String named(List<Journal> journals) {
+    private String named(List<Journal> journals) {
+        boolean hasGroups = journals.stream().anyMatch(journal -> catalog.groupShardsIn(journal.id()) > 0);
         int partitions = journals.stream().mapToInt(Journal::partitions).sum();
         return Phrases.of("journal", journals.stream().map(Journal::id).toList())
-                + String.format(Locale.ROOT, " (%,d partition%s)", partitions, partitions == 1 ? "" : "s");
+                + String.format(
+                        Locale.ROOT,
+                        " (%,d partition%s%s)",
+                        partitions,
+                        partitions == 1 ? "" : "s",
+                        hasGroups ? ", and some groups" : "");
     }
 
     private void checkNode(Node node) {

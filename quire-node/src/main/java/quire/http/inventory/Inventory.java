@@ -100,7 +100,7 @@ public record Inventory(
                                         0,
                                         0,
                                         1,
-                                        redrives.contains(each.name) ? 0 : each.lag)),
+                                        redrives.contains(each.name) ? 0 : each.committedLag)),
                         queues.stream().map(each -> new TenantRow(Topic.tenantOf(each.name), 0, 0, 0, 1, each.waiting)))
                 .flatMap(rows -> rows)
                 .collect(Collectors.toMap(TenantRow::name, row -> row, TenantRow::plus))

@@ -30,6 +30,7 @@ import quire.storage.StoreStats;
  * @param diskHangs whether a trial flush has just failed or taken too long; it tries one when it tries its links
  * @param publicCertificate null unless it shows Kafka clients another than the node's own
  * @param forks from the active controller: of which partitions an operator must keep a side. An older node leaves it out.
+ * @param busiestReaders likewise. The busiest writers are in {@code engine}.
  */
 public record NodeStatusReport(
         int id,
@@ -45,11 +46,13 @@ public record NodeStatusReport(
         Set<Integer> reaches,
         boolean diskHangs,
         @Nullable String publicCertificate,
-        List<String> forks) {
+        List<String> forks,
+        List<BrokerStatus.TenantLoad> busiestReaders) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     public NodeStatusReport {
         forks = Objects.requireNonNullElse(forks, List.of());
+        busiestReaders = Objects.requireNonNullElse(busiestReaders, List.of());
     }
 
     public NodeStatusReport(
@@ -75,6 +78,7 @@ public record NodeStatusReport(
                 reaches,
                 false,
                 null,
+                List.of(),
                 List.of());
     }
 
@@ -139,7 +143,8 @@ public record NodeStatusReport(
                 reaches,
                 diskHangs,
                 tls == null ? null : tls.folder().publicCertificate(),
-                quorum == null ? List.of() : ForkReport.summaryOf(node.undecidedForks()));
+                quorum == null ? List.of() : ForkReport.summaryOf(node.undecidedForks()),
+                node.billing().busiestReaders());
     }
 
     public boolean mayVote() {

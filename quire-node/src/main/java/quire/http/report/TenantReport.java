@@ -1,5 +1,6 @@
 package quire.http.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.SortedMap;
@@ -11,6 +12,7 @@ import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Topic;
+import quire.security.Verifier;
 
 /**
  * A tenant, as {@code /api/tenant} and {@code /api/tenants} show it.
@@ -32,12 +34,30 @@ public record TenantReport(
      * What {@code POST /api/tenants} takes a list of.
      *
      * @param verifier for the login of that name, if there is to be one
+     * @param password in place of a verifier, for callers that don't make one themselves
      * @param names null for the login's own style if it exists, and otherwise for its tenant's
      */
     public record Wanted(
             String name,
             @Nullable String verifier,
-            @Nullable Names names) {}
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String password,
+
+            @Nullable Names names) {
+        public static Wanted withVerifier(String name, Verifier verifier, @Nullable Names names) {
+            return new Wanted(name, verifier.encode(), null, names);
+        }
+
+        public boolean hasLogin() {
+            return verifier != null || password != null;
+        }
+
+        @Override
+        public String toString() {
+            return "Wanted[" + name + "]";
+        }
+    }
 
     /** Whether a login says {@code orders} or {@code acme.orders}. */
     public enum Names {

@@ -8,7 +8,13 @@ const UNAUTHORIZED = 401;
 /** This page's own. What it shows belongs to that session, so it never acts under another that a second tab has begun. */
 let token = localStorage.getItem(TOKEN);
 
+/** Whether the address may name something of that session's, which whoever logs in next must not be shown. */
+let hasShownSession = false;
+
 function startAfresh() {
+  if (hasShownSession) {
+    history.replaceState(null, '', location.pathname + location.search);
+  }
   document.body.replaceChildren();
   location.reload();
 }
@@ -34,7 +40,9 @@ async function ask(method, path, parameters, authorization, timeoutMillis = TIME
 
 async function inSession(method, path, parameters, timeoutMillis) {
   try {
-    return await ask(method, path, parameters, token && `Bearer ${token}`, timeoutMillis);
+    const answer = await ask(method, path, parameters, token && `Bearer ${token}`, timeoutMillis);
+    hasShownSession = token !== null;
+    return answer;
   } catch (failure) {
     if (token && needsLogin(failure)) {
       forgetSession();

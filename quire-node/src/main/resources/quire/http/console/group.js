@@ -1,7 +1,7 @@
 // One consumer group, and moving its offsets.
 import { api, order } from './api.js';
 import { askToChange } from './dialog.js';
-import { stateBadge } from './lists.js';
+import { lagOf, stateBadge } from './lists.js';
 import { box, button, count, counted, element, empty, faint, figures, labelled, notice, select } from './page.js';
 import { panel } from './panel.js';
 import { here, link, linkTo } from './place.js';
@@ -44,10 +44,10 @@ function describe(group, sort, mayChange) {
     { ...numeric('Committed', 'committed'),
       cell: ({ topic, partition, committed }) => link(count(committed), { view: 'topic', name: topic, partition, from: Math.max(0, committed) }) },
     numeric('End', 'end'),
-    numeric('Lag', 'lag'),
+    { ...numeric('Lag', 'lag'), cell: ({ committed, lag }) => committed === null && lag ? faint(`up to ${count(lag)}`) : count(lag) },
   ];
   return [
-    figures({ Lag: count(group.lag), Members: count(group.memberCount), State: stateBadge(group.state), Protocol: group.protocol }),
+    figures({ Lag: lagOf(group), Members: count(group.memberCount), State: stateBadge(group.state), Protocol: group.protocol }),
     mayChange && box('line', Object.assign(button('Reset offsets…', () => askToReset(group)), { id: 'reset', disabled: isActive }),
       isActive && faint('Stop its consumers first.')),
     group.list.total ? pagedTable(columns, group.list, sort) : empty('No offsets', 'The group has committed nothing yet.'),

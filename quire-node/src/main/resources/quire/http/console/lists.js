@@ -12,6 +12,9 @@ export const stateBadge = state => badge(state.replaceAll('-', ' '), { stable: '
 // Messages whose timestamps haven't been read count as waiting.
 export const waitingColumn = { ...numeric('Waiting', 'waiting'), cell: row => `${row.unexamined > 0 ? 'At most ' : ''}${count(row.waiting)}` };
 
+/** Only its consumers know where they began in a partition that has no commit. */
+export const lagOf = ({ lag, committedLag }) => [count(committedLag), lag > committedLag && faint(` + up to ${count(lag - committedLag)} with no commit yet`)];
+
 const named = view => ({ title: 'Name', key: 'name', cell: row => linkTo(view, row.name) });
 
 const reads = {
@@ -33,8 +36,9 @@ const KINDS = {
     advice: () => ['Create one with any Kafka client, or with ', code('quire topic create NAME')],
   },
   groups: {
-    sort: '-lag',
-    columns: [named('group'), { title: 'State', key: 'state', cell: row => stateBadge(row.state) }, reads, numeric('Members', 'members'), numeric('Lag', 'lag')],
+    sort: '-committedLag',
+    columns: [named('group'), { title: 'State', key: 'state', cell: row => stateBadge(row.state) }, reads, numeric('Members', 'members'),
+      { ...numeric('Lag', 'committedLag'), cell: lagOf }],
     advice: () => 'A group appears once a consumer joins it or commits an offset.',
   },
   queues: {

@@ -32,18 +32,23 @@ function showEvents(reports) {
   byId('events').replaceChildren(rows.length ? plainTable(rows) : faint('None yet'));
 }
 
+/** Each node names its ten busiest writers and readers, so a tenant's rate leaves out nodes where it isn't among them. */
 function showTenants(reports) {
   const rates = new Map();
-  for (const { tenant, bytesPerSecond } of reports.flatMap(report => report.engine.busiestTenants)) {
-    rates.set(tenant, (rates.get(tenant) ?? 0) + bytesPerSecond);
-  }
-  const hottest = [...rates].sort((a, b) => b[1] - a[1]).slice(0, TENANTS_SHOWN);
-  const rows = hottest.map(([tenant, rate]) => {
-    const bar = element('div', { className: 'bar' });
-    bar.style.width = `${100 * rate / hottest[0][1]}%`;
-    return [linkTo('tenant', tenant), bar, byteRate(rate)];
+  const add = (loads, key) => loads.forEach(({ tenant, bytesPerSecond }) => {
+    const rate = rates.get(tenant) ?? { tenant, written: 0, read: 0 };
+    rates.set(tenant, { ...rate, [key]: rate[key] + bytesPerSecond });
   });
-  byId('tenants').replaceChildren(rows.length ? plainTable(rows) : faint('Nobody is writing'));
+  add(reports.flatMap(report => report.engine.busiestTenants), 'written');
+  add(reports.flatMap(report => report.busiestReaders), 'read');
+  const total = ({ written, read }) => written + read;
+  const busiest = [...rates.values()].sort((a, b) => total(b) - total(a)).slice(0, TENANTS_SHOWN);
+  const rows = busiest.map(rate => {
+    const bar = element('div', { className: 'bar' });
+    bar.style.width = `${100 * total(rate) / total(busiest[0])}%`;
+    return [linkTo('tenant', rate.tenant), bar, rate.written ? `writes ${byteRate(rate.written)}` : '', rate.read ? `reads ${byteRate(rate.read)}` : ''];
+  });
+  byId('tenants').replaceChildren(rows.length ? plainTable(rows) : faint('No writes or reads in the last few seconds'));
 }
 
 function show(cluster) {

@@ -1,7 +1,7 @@
 // One tenant's usage, refusals, quotas and logins. It is a tenant's first page.
 import { api } from './api.js';
-import { badge, box, brief, byteRate, card, code, count, duration, element, empty, faint, moment, notice, size } from './page.js';
-import { panel } from './panel.js';
+import { badge, box, brief, button, byteRate, card, code, count, duration, element, empty, faint, moment, notice, size } from './page.js';
+import { panel, reloadPanels } from './panel.js';
 import { here, link } from './place.js';
 import { numeric, table } from './table.js';
 
@@ -48,6 +48,7 @@ const usage = ({ from, bills, gaps }) => [
     Object.entries(PERIODS).map(([days, { text }]) => link(text, { ...here(), days }, { ariaCurrent: days === chosenDays() ? 'page' : null }))),
   gaps.map(gap => notice(gap)),
   element('dl', { className: 'figures', id: 'usage' }, MEASURES.map(measure => measureCard(measure, bills[0]?.[measure.key] ?? [], Date.parse(from)))),
+  box('line', faint(`As of ${moment(Date.now())}`), button('Refresh', reloadPanels)),
 ];
 
 function refusals(all) {

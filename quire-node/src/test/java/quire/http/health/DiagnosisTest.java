@@ -2,6 +2,8 @@ package quire.http.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.StuckMove;
@@ -9,6 +11,10 @@ import quire.http.report.ClusterReport;
 import quire.http.report.ClusterReport.Health;
 import quire.model.metadata.Address;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.Change;
+import quire.model.metadata.ChangeSet;
+import quire.model.metadata.ClusterState;
+import quire.model.metadata.Topic;
 
 class DiagnosisTest {
     private final Scene scene = new Scene(5).journal(1, 2, 3).journal(3, 4, 5).journal(2, 4, 5);
@@ -74,6 +80,21 @@ class DiagnosisTest {
         assertThat(scene.silence(4).diagnose().problems().getFirst())
                 .endsWith("leader 4 doesn't answer, though the controller has it running");
         assertThat(scene.fence(4).diagnose().problems().getFirst()).contains("leader 4 is gone");
+    }
+
+    @Test
+    void theGroupsHiddenPartitionsAreNotCountedAsAffected() {
+        var cluster = new ClusterState();
+        cluster.apply(
+                new ChangeSet(
+                        1,
+                        List.of(
+                                new Change.PutTopic(new Topic("shop.orders", 1, 7, 0, new int[] {1, 1, 0}, Map.of())),
+                                new Change.PutTopic(new Topic(Topic.GROUPS, 2, 7, 0, new int[] {2, 2, 2}, Map.of())))),
+                ClusterState.Observer.NONE);
+
+        assertThat(Diagnosis.of(scene.fence(4).survey(), cluster.catalog(), 3).problems())
+                .contains("only two copies of journals 1, 2 (2 partitions, and some groups) are in sync");
     }
 
     @Test

@@ -151,6 +151,7 @@ public final class Scene {
                         was.reaches(),
                         true,
                         null,
+                        List.of(),
                         List.of()));
         return this;
     }

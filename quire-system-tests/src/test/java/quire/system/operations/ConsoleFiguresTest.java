@@ -127,9 +127,25 @@ class ConsoleFiguresTest {
                             && !consumer.assignment().isEmpty());
 
             open("groups?q=fresh");
-            browser.awaitText("tbody", "fresh\\s+stable\\s+clicks\\s+1\\s+8");
+            browser.awaitText("tbody", "fresh\\s+stable\\s+clicks\\s+1\\s+0 \\+ up to 8 with no commit");
             open("group?name=fresh");
-            browser.awaitText(".figures", "Lag\\s+8");
+            browser.awaitText(".figures", "Lag\\s+0 \\+ up to 8 with no commit");
+        }
+    }
+
+    @Test
+    void theBusiestTenantsIncludeOneThatOnlyReads() {
+        writeTwoToEach("library.books", 1);
+        var books = new TopicPartition("library.books", 0);
+        open("");
+        try (var consumer =
+                new KafkaConsumer<>(CLUSTER.clientSettings(), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(books));
+            Await.until("the console shows the reader", PATIENCE, () -> {
+                consumer.seek(books, 0);
+                consumer.poll(Duration.ofMillis(100));
+                return browser.text("#tenants").matches("(?s).*library\\s+reads [\\d.]+ .?B/s.*");
+            });
         }
     }
 

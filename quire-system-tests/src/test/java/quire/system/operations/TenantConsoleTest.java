@@ -406,6 +406,43 @@ class TenantConsoleTest {
     }
 
     @Test
+    void whoeverLogsInNextIsNotShownTheLastTenantsTopic() {
+        logIn(acme, "topic?name=orders");
+        browser.awaitText("tbody tr", "order-119");
+        browser.click("#who button");
+        browser.awaitText("#login:not([hidden])", "Log in");
+
+        browser.type("#login-name", rival.name());
+        browser.type("#login-password", rival.password());
+        browser.press("Enter", "\r");
+
+        browser.awaitText("#heading", "Overview");
+        assertThat(browser.evaluate("location.href").asText()).doesNotContain("orders");
+    }
+
+    @Test
+    void aSignUpWithAPasswordCanLogInAndIsToldOfItsSuspension() throws Exception {
+        var globex = new ClientLogin("globex", "correct-horse", null);
+        String signUp = "[{\"name\": \"globex\", \"%s\": \"correct-horse\"}]";
+        assertThat(order("api/tenants", signUp.formatted("pasword")).body())
+                .contains("no field pasword")
+                .doesNotContain("horse");
+
+        assertThat(order("api/tenants", signUp.formatted("password")).body()).isEqualTo("[\"\"]");
+        assertThat(call("GET", "api/list/topics", globex).statusCode()).isEqualTo(200);
+
+        assertThat(order("api/tenant/suspend?name=globex", "").statusCode()).isEqualTo(200);
+        Await.until(
+                "it is told",
+                PATIENCE,
+                () -> call("GET", "api/session", globex).body().contains("suspended"));
+        assertThat(call("GET", "api/session", new ClientLogin("globex", "a guess", null))
+                        .body())
+                .contains("wrong login or password");
+        order("api/tenant/delete?name=globex", "");
+    }
+
+    @Test
     void everyTabClearsWhenOneLogsOut() {
         logIn(acme, "topic?name=orders");
         browser.awaitText("tbody tr", "order-119");
@@ -484,16 +521,26 @@ class TenantConsoleTest {
     }
 
     private static HttpResponse<String> call(String method, String path, ClientLogin login) throws Exception {
-        return call(
-                method,
-                path,
-                "Basic " + Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8)));
+        return call(method, path, basic(login));
+    }
+
+    private static HttpResponse<String> order(String path, String body) throws Exception {
+        return call("POST", path, basic(SECURITY.operator), body);
+    }
+
+    private static String basic(ClientLogin login) {
+        return "Basic " + Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
+    }
+
+    private static HttpResponse<String> call(String method, String path, String authorization) throws Exception {
+        return call(method, path, authorization, "");
     }
 
     /** A tenant may make only so many requests a second. */
-    private static HttpResponse<String> call(String method, String path, String authorization) throws Exception {
+    private static HttpResponse<String> call(String method, String path, String authorization, String body)
+            throws Exception {
         HttpRequest request = HttpRequest.newBuilder(URI.create(address() + path))
-                .method(method, HttpRequest.BodyPublishers.noBody())
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .headers("Authorization", authorization, "Content-Type", "application/json")
                 .build();
         try (HttpClient http =
