@@ -37,9 +37,12 @@ def start_kafka(cluster):
                 "controller.listener.names": "CONTROLLER",
                 "min.insync.replicas": 2,
                 "auto.create.topics.enable": False,
-                "num.replica.fetchers": 64,
+                # With the default indexes of so many partitions, Kafka acknowledged 10,677 of 80,000 messages a second.
+                "log.index.interval.bytes": 32 << 10,
+                "log.index.size.max.bytes": 1 << 20,
+                "num.replica.fetchers": 256,
                 "num.network.threads": 8,
-                "num.io.threads": 8,
+                "num.io.threads": 16,
                 "socket.send.buffer.bytes": -1,
                 "socket.receive.buffer.bytes": -1,
                 "replica.socket.receive.buffer.bytes": -1,
@@ -52,7 +55,8 @@ def start_kafka(cluster):
         formatting = ["kafka.tools.StorageTool", "format", "-t", "Y29tcGFyZS13aXRoLXF1aQ", "-c", config]
         if cluster.spawn(f"format{node}", cluster.java(name, classpath, "-Xmx512m", *formatting)).wait(90):
             raise RuntimeError("Kafka's storage could not be formatted")
-        flags = f"-Xms2g -Xmx6g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 {NODE_CORES} {cluster.args.java_opts}"
+        flags = "-Xms6g -Xmx6g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+UseG1GC -XX:MaxGCPauseMillis=20"
+        flags += f" {NODE_CORES} {cluster.args.java_opts}"
         cluster.serve(name, cluster.java(name, classpath, flags, "kafka.Kafka", config), client_port=cluster.port(node))
 
 
