@@ -31,6 +31,7 @@ class Cluster:
         self.options = options
         self.size = size
         self.bootstrap = ",".join(self.address(node) for node in (1, 2, 3))
+        self.founders = ",".join(f"{node}@{self.address(node)}" for node in range(1, 6 if size >= 5 else 4))
         self.folder = Path(tempfile.mkdtemp(prefix="cluster-", dir=options.data))
         if options.out:
             options.out.mkdir(parents=True, exist_ok=True)
@@ -84,6 +85,16 @@ class Cluster:
 
     def start(self, node):
         self.start_stopped()
+
+    def launch(self, node, launcher, settings, environment):
+        """Starts one node without `quire cluster`, which gives all the same address."""
+        with (self.folder / f"node-{node}.log").open("a") as log:
+            process = subprocess.Popen(
+                [*launcher, "node", "--id", str(node), "--data", self.folder / f"node-{node}",
+                 "--host", self.host(node), "--port", str(self.port(node)), "--controllers", self.founders, *settings],
+                stdout=log, stderr=log, env=os.environ | environment)
+        (self.folder / f"node-{node}.pid").write_text(str(process.pid))
+        return process
 
     def await_ready(self, node):
         until(f"node {node} to be ready", lambda: self.ask(node, "/health/ready"))

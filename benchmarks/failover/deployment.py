@@ -14,7 +14,6 @@ ESTABLISHED, TIME_WAIT, LISTENING = "01", "06", "0A"
 class Deployment(Cluster):
     def __init__(self, options, size):
         super().__init__(options, size)
-        self.founders = ",".join(f"{node}@{self.address(node)}" for node in range(1, 6 if size >= 5 else 4))
         self.door_port = self.port(options.nodes + 1)
         self.release = options.quire
         self.processes = {}
@@ -49,12 +48,7 @@ class Deployment(Cluster):
         cores = max(2, len(os.sched_getaffinity(0)) // self.size)
         java = {"JAVA_OPTS": f"-XX:ActiveProcessorCount={cores} {os.environ.get('JAVA_OPTS', '')}",
                 "FLUSH_HOOK_FILE": str(self.flush_orders(node))}
-        with (self.folder / f"node-{node}.log").open("a") as log:
-            self.processes[node] = subprocess.Popen(
-                [*self.confinement(), self.release, "node", "--id", str(node), "--data", self.folder / f"node-{node}",
-                 "--host", self.host(node), "--port", str(self.port(node)), "--controllers", self.founders, *settings],
-                stdout=log, stderr=log, env=os.environ | java | self.preload)
-        (self.folder / f"node-{node}.pid").write_text(str(self.processes[node].pid))
+        self.processes[node] = self.launch(node, [*self.confinement(), self.release], settings, java | self.preload)
 
     def stop(self, node, number):
         self.processes[node].send_signal(number)

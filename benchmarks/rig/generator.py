@@ -1,4 +1,4 @@
-"""`quire bench` on cores of its own, and the loads that several benchmarks share."""
+"""`quire bench` on cores of its own."""
 
 import json
 import os
@@ -6,20 +6,6 @@ import subprocess
 import sys
 
 from .nodes import listed, pinned
-
-MIXED = "--topic mixed --partitions 6000 --hot-partitions {hot} --hot-retention 2s --stock-tenants 0 "
-EVEN = "--topic even --partitions 6000 --even 1 --quiet-retention 10s --connections 200 --stock-tenants 0"
-LOADS = {
-    "standard": MIXED + "--zipf 0.5",
-    "bulk": MIXED + "--zipf 0.3 --quiet-share 0.005",
-    "small": MIXED + "--zipf 0.5 --quiet-share 0.003 --message-size 100",
-    "single": EVEN,
-    "lone": EVEN,
-}
-
-
-def load(name, nodes):
-    return LOADS[name].format(hot=10 * nodes).split()
 
 
 def without_repeats(words):
@@ -34,7 +20,7 @@ def without_repeats(words):
 
 
 class Generator:
-    def __init__(self, options, cluster, cores, name, arguments, heap="2g"):
+    def __init__(self, options, cluster, cores, name, arguments, heap="2g", flags=""):
         self.file = cluster.folder / f"{name}.json"
         words = ["--bootstrap", cluster.bootstrap, *cluster.login(), "--broker-pids", listed(cluster.pids())]
         words += ["--threads", max(1, len(cores) - 1), "--json", self.file, *arguments, *options.bench]
@@ -43,7 +29,7 @@ class Generator:
             stdout=sys.stderr,
             stderr=subprocess.PIPE,
             text=True,
-            env=os.environ | {"JAVA_OPTS": f"-Xms{heap} -Xmx{heap}"},
+            env=os.environ | {"JAVA_OPTS": f"-Xms{heap} -Xmx{heap} {flags}"},
         )
 
     def __enter__(self):

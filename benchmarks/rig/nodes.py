@@ -3,6 +3,7 @@
 import os
 import shlex
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -12,8 +13,14 @@ from failover.cluster import Cluster, until
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / "dist/quire/bin/quire"
-JAVA = ["bash", "-c", '. "$0" && exec "$JAVA_HOME/bin/java" "$@"', ROOT / "bin/find-jdk"]
 CORES = sorted(os.sched_getaffinity(0))
+
+
+def jdk_tool(name):
+    return ["bash", "-c", f'. "$0" && exec "$JAVA_HOME/bin/{name}" "$@"', ROOT / "bin/find-jdk"]
+
+
+JAVA = jdk_tool("java")
 
 
 def add_options(parser):
@@ -63,6 +70,11 @@ def is_in_memory(folder):
     return subprocess.check_output(["stat", "-f", "-c", "%T", folder], text=True).strip() == "tmpfs"
 
 
+def is_listening(host, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((host, port)) == 0
+
+
 def is_running(pid):
     try:
         return (
@@ -87,17 +99,22 @@ class PinnedCluster(Cluster):
         self.secure = secure
         # Not beside the data, where programs may be forbidden to run.
         self.tools = tempfile.TemporaryDirectory(prefix="rig-")
-        environment = f"JAVA_OPTS={shlex.quote(f'{java_opts} {options.java_opts}')}"
-        environment += f" QUIRE_CORES={len(set().union(*cores_by_node)) // len(cores_by_node)}"
-        if flush_micros and is_in_memory(self.folder):
-            environment += f" LD_PRELOAD={shlex.quote(slow_flush(self.tools.name, flush_micros))}"
-        # `quire cluster up` calls this as `quire node --id N ...`.
-        rack = f" --set rack=rack$(($3 % {racks}))" if racks else ""
         self.launcher = Path(self.tools.name, "quire")
+        self.cores_by_node, self.racks = cores_by_node, racks
+        share = len(set().union(*cores_by_node)) // len(cores_by_node)
+        self.environment = {"JAVA_OPTS": f"{java_opts} {options.java_opts}", "QUIRE_CORES": str(share)}
+        if flush_micros and is_in_memory(self.folder):
+            self.environment["LD_PRELOAD"] = slow_flush(self.tools.name, flush_micros)
+        self.write_launcher()
+
+    def write_launcher(self):
+        """It is called as `quire node --id N ...`."""
+        environment = " ".join(f"{name}={shlex.quote(value)}" for name, value in self.environment.items())
+        rack = f" --set rack=rack$(($3 % {self.racks}))" if self.racks else ""
         self.launcher.write_text(
             "#!/bin/bash\n"
-            f"cores=(- {' '.join(map(listed, cores_by_node))})\n"
-            f'{environment} exec taskset -c "${{cores[$3]}}" {shlex.quote(str(options.quire))} "$@"{rack}\n'
+            f"cores=(- {' '.join(map(listed, self.cores_by_node))})\n"
+            f'{environment} exec taskset -c "${{cores[$3]}}" {shlex.quote(str(self.options.quire))} "$@"{rack}\n'
         )
         self.launcher.chmod(0o755)
 
@@ -127,11 +144,14 @@ def add_node_options(parser, cores_each):
     parser.add_argument("--flush-us", type=int, default=250, help="how long a flush sleeps, if the data is in memory")
 
 
+def cores_by_node(options):
+    """As add_node_options describes them, and then the cores that are left."""
+    cores, rest = split_cores(options.nodes * options.node_cores)
+    each = options.node_cores
+    return [cores if options.crowd else cores[node * each :][:each] for node in range(options.nodes)], rest
+
+
 def separate_nodes(options, secure, racks=0):
     """A cluster as add_node_options describes it."""
-    cores, _ = split_cores(options.nodes * options.node_cores)
-    each = options.node_cores
-    sets = [cores if options.crowd else cores[node * each :][:each] for node in range(options.nodes)]
-    return PinnedCluster(
-        options, sets, f"-XX:ActiveProcessorCount={max(2, each)} -Xms2g -Xmx2g", secure, options.flush_us, racks
-    )
+    flags = f"-XX:ActiveProcessorCount={max(2, options.node_cores)} -Xms2g -Xmx2g"
+    return PinnedCluster(options, cores_by_node(options)[0], flags, secure, options.flush_us, racks)

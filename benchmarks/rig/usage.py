@@ -1,4 +1,4 @@
-"""What the nodes' threads use, by the scheduler's own counts, and what the nodes count themselves."""
+"""What the nodes' threads use, by the scheduler's own counts."""
 
 import re
 import time
@@ -12,14 +12,11 @@ THREAD_GROUPS = {
     "storage": "storage",
     "maintenance": "maintenance",
     "front": "kafka|client",
+    "groups": "quire-groups|.group",
+    # Calls to the bucket are nearly all that a loaded node's virtual threads do.
+    "bucket": "tier-|sdk-|ForkJoinPool-",
     "jit": "C[12] Compiler",
     "gc": "GC Thread|G1 |ZWorker|ZDriver|ZDirector|Shenandoah|VM Thread",
-}
-METRICS = {
-    "flushes": "quire_flush_latency_seconds_count",
-    "peerMessages": "quire_replication_messages_total",
-    "batches": "quire_appended_batches_total",
-    "gcSeconds": "jvm_gc_seconds",
 }
 Thread = namedtuple("Thread", "group running_nanos waiting_nanos wake_ups", defaults=(None, 0, 0, 0))
 
@@ -38,29 +35,21 @@ class Threads:
             self.threads[task] = Thread(group, *map(int, counts))
         self.time = time.monotonic()
 
+    def each_per_second(self, earlier, field):
+        """Each thread's group, and how fast its count grew."""
+        for task, now in self.threads.items():
+            growth = getattr(now, field) - getattr(earlier.threads.get(task, Thread()), field)
+            yield now.group, growth / (self.time - earlier.time)
+
     def per_second(self, earlier, field):
         """By group of threads."""
         sums = Counter()
-        for task, now in self.threads.items():
-            growth = getattr(now, field) - getattr(earlier.threads.get(task, Thread()), field)
-            sums[now.group] += growth / (self.time - earlier.time)
+        for group, growth in self.each_per_second(earlier, field):
+            sums[group] += growth
         return sums
 
 
-def counters(cluster, cores):
-    """Running totals. CPU times are in hundredths of a second. A secure cluster's metrics need a login, and are left out."""
-    sums = Counter(time=time.monotonic())
-    for fields in map(str.split, Path("/proc/stat").read_text().splitlines()):
-        if fields[0] in {f"cpu{core}" for core in cores}:
-            sums["steal"] += int(fields[8])
-    for pid in cluster.pids():
-        user, kernel = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-        sums.update(user=int(user), kernel=int(kernel))
-    for node in () if cluster.secure else cluster.nodes():
-        for line in (cluster.ask(node, "/metrics") or b"").decode().splitlines():
-            sums.update({name: float(line.split()[-1]) for name, metric in METRICS.items() if line.startswith(metric)})
-    return sums
-
-
-def in_cores(nanos):
-    return {group: round(count / 1e9, 2) for group, count in sorted(nanos.items())}
+def machine():
+    """All cores' time so far, and the part of it that a virtual machine's host took."""
+    ticks = [int(count) for count in Path("/proc/stat").read_text().split()[1:9]]
+    return Counter(all=sum(ticks), steal=ticks[7])

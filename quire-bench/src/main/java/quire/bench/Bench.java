@@ -25,6 +25,7 @@ public final class Bench {
     /** Lets a new rate settle before a search measures it. */
     private static final Duration LEAD_IN = Duration.ofSeconds(1);
 
+    private static final Duration LONGER_THAN_ANY_SEARCH = Duration.ofDays(365);
     private static final long POLL_NANOS = 50_000_000;
 
     private final BenchOptions options;
@@ -120,6 +121,8 @@ public final class Bench {
     private BenchReport measure(SideLoads sideLoads, BenchReport.Setup setup) {
         Long sustainedRate = null;
         if (options.rate == null) {
+            long measureFrom = System.nanoTime() + options.warmup.toNanos();
+            sideLoads.start(measureFrom, measureFrom + LONGER_THAN_ANY_SEARCH.toNanos());
             sustainedRate = search();
         } else {
             Duration warmup = awaitStart();

@@ -115,7 +115,8 @@ public final class BenchOptions {
         Workload.require(ramp.compareTo(warmup) <= 0, "--ramp must fit in --warmup");
         workload.validate();
         sideLoads.validate();
-        Workload.require(rate != null || !sideLoads.any(), "side loads such as --groups and --neighbour need --rate");
+        Workload.require(
+                rate != null || !sideLoads.needFixedRate(), "side loads such as --groups and --neighbour need --rate");
         Workload.require(rate == null || rate >= 0, "--rate can't be negative");
         Workload.require(
                 rate != null || (workload.shardCount() == 1 && startAt == null),

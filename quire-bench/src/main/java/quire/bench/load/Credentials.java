@@ -1,7 +1,6 @@
 package quire.bench.load;
 
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -56,9 +55,8 @@ public final class Credentials {
         }
         var authorities = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         authorities.init(trust.authorities());
-        // As the stock Java client, so that nodes are offered the same ciphers and sent the same records.
+        // BoringSSL wherever it loads: journal/decisions/the-benchmark-behaves-as-javas-client.md.
         var tls = SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(trust.checksHostNames() ? "HTTPS" : null);
         shared = new ClientIdentity(

@@ -7,7 +7,7 @@ import quire.bench.wire.BatchBuilder;
 /**
  * One partition's side of the idempotent producer: the messages that are due and not yet acknowledged.
  *
- * <p>It keeps only their due times; payloads are generated each time they are sent. A batch keeps its bounds once it
+ * <p>It keeps only their due times; payloads are generated each time they are sent. A batch keeps its bounds and its timestamp once it
  * has been sent, since the broker knows a retry by them. After a failure nothing more is sent until every batch in
  * flight has been answered, and then the unacknowledged ones go again in order.
  */
@@ -18,6 +18,7 @@ final class SendQueue {
     static final class Batch {
         final long firstSequence;
         final int count;
+        final long timestamp = System.currentTimeMillis();
         private boolean inFlight;
         private boolean acknowledged;
         private long baseOffset;
@@ -113,7 +114,7 @@ final class SendQueue {
 
     BatchBuilder.Stamp stamp(long producerId, Batch batch) {
         return new BatchBuilder.Stamp(
-                producerId, epoch, (int) ((batch.firstSequence - epochStart) & Integer.MAX_VALUE));
+                producerId, epoch, (int) ((batch.firstSequence - epochStart) & Integer.MAX_VALUE), batch.timestamp);
     }
 
     /** Reports messages strictly in order: a batch that succeeds behind a failed one is held until that one does. */

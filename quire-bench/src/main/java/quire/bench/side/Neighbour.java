@@ -83,7 +83,7 @@ final class Neighbour extends SideLoad {
     private void append(RemotePartition partition, RequestSender sender, int messages, Payloads payloads) {
         long start = System.nanoTime();
         ErrorCodes.endRunIfFatal(
-                partition.append(sender, BatchBuilder.Stamp.NONE, messages, payloads),
+                partition.append(sender, BatchBuilder.Stamp.withoutIdempotence(), messages, payloads),
                 "write the neighbour's messages");
         count("messagesWritten", messages);
         done(start);

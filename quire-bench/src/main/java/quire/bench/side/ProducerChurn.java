@@ -58,8 +58,8 @@ final class ProducerChurn extends SideLoad {
     }
 
     private void write(RemotePartition partition, RequestSender sender, long producerId, int sequence) {
-        Errors error =
-                partition.append(sender, new BatchBuilder.Stamp(producerId, (short) 0, sequence), 1, shared.payloads);
+        var stamp = new BatchBuilder.Stamp(producerId, (short) 0, sequence, System.currentTimeMillis());
+        Errors error = partition.append(sender, stamp, 1, shared.payloads);
         if (error != Errors.NONE) {
             violation((sequence == 0 ? "newProducer " : "liveProducer ") + error);
         }

@@ -95,12 +95,12 @@ public final class SideOptions {
     int neighbourBacklogMib = 1024;
 
     public boolean any() {
-        return groups > 0
-                || idleGroups > 0
-                || producerChurn > 0
-                || monitorInterval != null
-                || backlogReaders > 0
-                || neighbour != null;
+        return idleGroups > 0 || needFixedRate();
+    }
+
+    /** Idle groups are part of the tenants' load. The others have figures of their own, which a search would blur. */
+    public boolean needFixedRate() {
+        return groups > 0 || producerChurn > 0 || monitorInterval != null || backlogReaders > 0 || neighbour != null;
     }
 
     public void validate() {

@@ -42,9 +42,11 @@ public final class BatchBuilder {
         void corruptBatch(long baseOffset, int count);
     }
 
-    /** What makes a batch idempotent. */
-    public record Stamp(long producerId, short epoch, int baseSequence) {
-        public static final Stamp NONE = new Stamp(-1, (short) -1, -1);
+    /** What makes a batch idempotent. A retry must have the same, timestamp included. */
+    public record Stamp(long producerId, short epoch, int baseSequence, long timestamp) {
+        public static Stamp withoutIdempotence() {
+            return new Stamp(-1, (short) -1, -1, System.currentTimeMillis());
+        }
     }
 
     private BatchBuilder() {}
@@ -64,7 +66,6 @@ public final class BatchBuilder {
 
     public static void write(ByteBuffer out, Stamp stamp, int count, int valueBytes, Values values) {
         int start = out.position();
-        long now = System.currentTimeMillis();
         out.putLong(0)
                 .putInt(0)
                 .putInt(-1)
@@ -72,8 +73,8 @@ public final class BatchBuilder {
                 .putInt(0)
                 .putShort((short) 0)
                 .putInt(count - 1);
-        out.putLong(now)
-                .putLong(now)
+        out.putLong(stamp.timestamp)
+                .putLong(stamp.timestamp)
                 .putLong(stamp.producerId)
                 .putShort(stamp.epoch)
                 .putInt(stamp.baseSequence)

@@ -20,6 +20,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One socket to a broker, with requests pipelined and answered in order. It is used only on its event loop.
+ *
+ * <p>It greets as Apache Kafka's Java client, since a broker may treat the clients that it knows differently. So it must also behave as that
+ * one does: it sends nothing while it is throttled, hangs up at a timeout, and is given each retry as the very same batch.
  *
  * <p>It never reconnects. When it breaks, or its oldest request times out, every waiting request is answered with
  * null, in order and never from inside {@code send}, and its owner makes a new one.
@@ -55,12 +61,20 @@ public final class BrokerConnection {
             response.read(in, version);
         }
 
+        int throttleMillis() {
+            return switch (response) {
+                case ProduceResponseData written -> written.throttleTimeMs();
+                case FetchResponseData fetched -> fetched.throttleTimeMs();
+                default -> 0;
+            };
+        }
+
         void deliver() {
             reply.accept(response);
         }
     }
 
-    /** A request that waits for the connection, and for its login. */
+    /** A request that waits for the connection to open, or for its throttle time to pass. */
     private record Held(Waiting<?> waiting, ByteBuf frame) {}
 
     private final EventLoop loop;
@@ -76,6 +90,11 @@ public final class BrokerConnection {
 
     private int nextCorrelationId;
     private boolean connected;
+
+    /** Whether one of {@link #waiting} is part of the login or the greeting, of which the owner knows nothing. */
+    private boolean isOpening;
+
+    private long throttledUntilNanos = System.nanoTime();
     private boolean closed;
     private boolean watchingTimeout;
 
@@ -127,11 +146,44 @@ public final class BrokerConnection {
         return settled;
     }
 
+    private void greet() {
+        sendOpening(Versions.greeting(), new ApiVersionsResponseData(), _ -> {
+            connected = true;
+            settled.trySuccess(true);
+            sendHeld();
+        });
+    }
+
+    /** Goes ahead of the held requests. {@code next} isn't run if the connection fails. */
+    <T extends ApiMessage> void sendOpening(ApiMessage request, T response, Consumer<T> next) {
+        if (closed) {
+            return;
+        }
+        isOpening = true;
+        write(encode(request, response, answer -> {
+            isOpening = false;
+            if (answer != null) {
+                next.accept(answer);
+            }
+        }));
+        watchTimeout();
+    }
+
     private void sendHeld() {
-        connected = true;
-        settled.trySuccess(true);
-        while (!held.isEmpty()) {
+        while (!held.isEmpty() && maySend()) {
             write(held.remove());
+        }
+    }
+
+    private boolean maySend() {
+        return connected && System.nanoTime() - throttledUntilNanos >= 0;
+    }
+
+    private void throttleFor(int millis) {
+        long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+        if (until - throttledUntilNanos > 0) {
+            throttledUntilNanos = until;
+            loop.schedule(this::sendHeld, millis, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -145,15 +197,36 @@ public final class BrokerConnection {
     }
 
     public int inFlight() {
-        return waiting.size() + held.size();
+        return waiting.size() + held.size() - (isOpening ? 1 : 0);
     }
 
     /** Sends a request. {@code response} is an empty message of the answering type, to be filled in. */
     public <T extends ApiMessage> void send(ApiMessage request, T response, Reply<T> reply) {
+        submit(encode(request, response, reply));
+    }
+
+    /** Sends a request whose body is written straight into the socket's buffer. */
+    public <T extends ApiMessage> void send(
+            ApiKeys api, int maxBodyBytes, Consumer<ByteBuffer> body, T response, Reply<T> reply) {
+        submit(encode(api, maxBodyBytes, body, response, reply));
+    }
+
+    private void submit(Held request) {
+        if (closed) {
+            request.frame.release();
+            loop.execute(() -> request.waiting.reply.accept(null));
+            return;
+        }
+        held.add(request);
+        sendHeld();
+        watchTimeout();
+    }
+
+    private <T extends ApiMessage> Held encode(ApiMessage request, T response, Reply<T> reply) {
         ApiKeys api = ApiKeys.forId(request.apiKey());
         short version = Versions.of(api);
         var cache = new ObjectSerializationCache();
-        send(
+        return encode(
                 api,
                 request.size(cache, version),
                 out -> request.write(new ByteBufferAccessor(out), cache, version),
@@ -161,33 +234,20 @@ public final class BrokerConnection {
                 reply);
     }
 
-    /** Sends a request whose body is written straight into the socket's buffer. */
-    public <T extends ApiMessage> void send(
+    private <T extends ApiMessage> Held encode(
             ApiKeys api, int maxBodyBytes, Consumer<ByteBuffer> body, T response, Reply<T> reply) {
-        if (closed) {
-            loop.execute(() -> reply.accept(null));
-            return;
-        }
         int capacity = HEADER_BYTES + maxBodyBytes;
         ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(capacity);
         ByteBuffer out = frame.nioBuffer(0, capacity).slice();
         out.putInt(0).putShort(api.id).putShort(Versions.of(api)).putInt(nextCorrelationId);
         out.putShort((short) CLIENT_ID_BYTES.length).put(CLIENT_ID_BYTES);
-        boolean isLogin = api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE;
-        if (!isLogin) {
+        if (api != ApiKeys.SASL_HANDSHAKE && api != ApiKeys.SASL_AUTHENTICATE) {
             out.put((byte) 0); // No tagged fields.
         }
         body.accept(out);
         out.putInt(0, out.position() - Integer.BYTES);
         frame.writerIndex(out.position());
-
-        var request = new Held(new Waiting<>(nextCorrelationId++, System.nanoTime(), response, reply), frame);
-        if (connected || isLogin) {
-            write(request);
-        } else {
-            held.add(request);
-        }
-        watchTimeout();
+        return new Held(new Waiting<>(nextCorrelationId++, System.nanoTime(), response, reply), frame);
     }
 
     public void close() {
@@ -214,13 +274,15 @@ public final class BrokerConnection {
         }
     }
 
-    /** One timer for the oldest request, rather than one for each. */
+    /** One timer for the oldest request, rather than one for each. Time spent throttled doesn't count. */
     private void watchTimeout() {
-        Waiting<?> oldest = held.isEmpty() ? waiting.peek() : held.element().waiting;
+        Waiting<?> oldest =
+                held.isEmpty() || (connected && !waiting.isEmpty()) ? waiting.peek() : held.element().waiting;
         if (watchingTimeout || oldest == null || closed) {
             return;
         }
-        long leftNanos = oldest.sentNanos + timeoutNanos - System.nanoTime();
+        long now = System.nanoTime();
+        long leftNanos = timeoutNanos - Math.min(now - oldest.sentNanos, now - throttledUntilNanos);
         if (leftNanos <= 0) {
             close();
             return;
@@ -239,9 +301,9 @@ public final class BrokerConnection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             if (identity == null) {
-                sendHeld();
+                greet();
             } else {
-                new ScramLogin(identity, BrokerConnection.this).start(BrokerConnection.this::sendHeld);
+                new ScramLogin(identity, BrokerConnection.this).start(BrokerConnection.this::greet);
             }
         }
 
@@ -255,7 +317,11 @@ public final class BrokerConnection {
                 try {
                     waiting.element().read(in.nioBuffer(in.readerIndex() + Integer.BYTES, size));
                     in.skipBytes(Integer.BYTES + size);
-                    waiting.remove().deliver();
+                    Waiting<?> answered = waiting.remove();
+                    if (answered.throttleMillis() > 0) {
+                        throttleFor(answered.throttleMillis());
+                    }
+                    answered.deliver();
                 } catch (RuntimeException bug) {
                     onBug.accept(bug);
                     close();

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -48,13 +47,10 @@ public final class Cluster {
 
     /** Checks that the cluster speaks our versions, and returns its brokers by id. */
     public Map<Integer, InetSocketAddress> discover() {
-        var hello = new ApiVersionsRequestData()
-                .setClientSoftwareName("quire-bench")
-                .setClientSoftwareVersion("1");
         var apis = retry(
                         "reach " + addresses,
                         Duration.ofSeconds(10),
-                        broker -> sender.call(broker, hello, new ApiVersionsResponseData()))
+                        broker -> sender.call(broker, Versions.greeting(), new ApiVersionsResponseData()))
                 .apiKeys();
         for (ApiKeys api : Versions.SPOKEN.keySet()) {
             var offered = apis.find(api.id);

@@ -32,26 +32,21 @@ final class ScramLogin {
 
     /** {@code done} isn't run if the connection fails. */
     void start(Runnable done) {
-        connection.send(
+        connection.sendOpening(
                 new SaslHandshakeRequestData().setMechanism(MECHANISM.mechanismName()),
                 new SaslHandshakeResponseData(),
-                chosen -> {
-                    if (chosen != null) {
-                        say("n,," + opening, challenge -> say(answer(challenge), _ -> done.run()));
-                    }
-                });
+                _ -> say("n,," + opening, challenge -> say(answer(challenge), _ -> done.run())));
     }
 
     private void say(String message, Consumer<String> next) {
-        connection.send(
+        connection.sendOpening(
                 new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)),
                 new SaslAuthenticateResponseData(),
                 reply -> {
-                    if (reply != null && reply.errorCode() != 0) {
+                    if (reply.errorCode() != 0) {
                         throw new BenchException("could not log in as " + identity + ": " + reply.errorMessage());
-                    } else if (reply != null) {
-                        next.accept(new String(reply.authBytes(), UTF_8));
                     }
+                    next.accept(new String(reply.authBytes(), UTF_8));
                 });
     }
 

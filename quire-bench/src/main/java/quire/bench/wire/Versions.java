@@ -3,12 +3,14 @@ package quire.bench.wire;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** The one version of each request that the generator speaks, so that every broker is sent the same bytes. */
 final class Versions {
     static final Map<ApiKeys, Short> SPOKEN = new EnumMap<>(Map.ofEntries(
-            Map.entry(ApiKeys.API_VERSIONS, (short) 3),
+            Map.entry(ApiKeys.API_VERSIONS, (short) 4),
             Map.entry(ApiKeys.PRODUCE, (short) 13),
             Map.entry(ApiKeys.FETCH, (short) 17),
             Map.entry(ApiKeys.LIST_OFFSETS, (short) 6),
@@ -25,6 +27,11 @@ final class Versions {
             Map.entry(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1)));
 
     private Versions() {}
+
+    /** That of the Java client which this build is made with. */
+    static ApiVersionsRequestData greeting() {
+        return new ApiVersionsRequest.Builder().build(of(ApiKeys.API_VERSIONS)).data();
+    }
 
     static short of(ApiKeys api) {
         // Only a secure cluster offers these.

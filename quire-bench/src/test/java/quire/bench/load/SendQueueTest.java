@@ -40,7 +40,7 @@ class SendQueueTest {
 
         assertThat(outbox.send(100)).isSameAs(second);
         assertThat(outbox.send(100)).isSameAs(third);
-        assertThat(outbox.stamp(9, third)).isEqualTo(new BatchBuilder.Stamp(9, (short) 0, 3));
+        assertThat(outbox.stamp(9, third)).isEqualTo(new BatchBuilder.Stamp(9, (short) 0, 3, third.timestamp));
         assertThat(outbox.send(100).firstSequence).isEqualTo(4);
     }
 
@@ -68,7 +68,8 @@ class SendQueueTest {
 
         assertThat(outbox.sequenceRefused(outbox.send(1))).isTrue();
 
-        assertThat(outbox.stamp(9, outbox.send(1))).isEqualTo(new BatchBuilder.Stamp(9, (short) 1, 0));
+        SendQueue.Batch again = outbox.send(1);
+        assertThat(outbox.stamp(9, again)).isEqualTo(new BatchBuilder.Stamp(9, (short) 1, 0, again.timestamp));
     }
 
     private void introduceProducer() {

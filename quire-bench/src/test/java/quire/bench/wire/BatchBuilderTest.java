@@ -22,7 +22,7 @@ class BatchBuilderTest implements BatchBuilder.Reader {
 
     @Test
     void kafkasOwnCodecReadsOurProduceRequest() {
-        var stamp = new BatchBuilder.Stamp(77, (short) 1, 40);
+        var stamp = new BatchBuilder.Stamp(77, (short) 1, 40, 1_000);
         BatchBuilder.Values values = (index, out) -> out.putInt(index);
         Uuid orders = Uuid.randomUuid();
         var body = ByteBuffer.allocate(10_000);

@@ -1,0 +1,109 @@
+"""A local cluster whose nodes behave as on separate machines, with the certificates and tenants of `benchmarks/fleet`.
+
+Nodes that share an address take themselves for crowded, and serve all clients on one thread. So each has its own.
+"""
+
+import base64
+import os
+import re
+import signal
+import ssl
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import Counter
+from contextlib import contextmanager, suppress
+
+from failover.cluster import until
+
+from .nodes import ROOT, PinnedCluster, is_listening
+
+DOOR_SOURCE = "127.0.0.2"
+
+
+class Machines(PinnedCluster):
+    """Entering it only makes its folder, so that a bucket and a door can add their settings before `start_all`."""
+
+    def __init__(self, options, cores_by_node, java_opts, secure):
+        super().__init__(options, cores_by_node, java_opts, secure, options.flush_us)
+        self.security = self.folder / "security"
+        self.own_settings = {"auth": "scram", "security.dir": self.security} if secure else {}
+        self.processes = []
+
+    def __enter__(self):
+        return self
+
+    def host(self, node):
+        return f"127.0.1.{node}"
+
+    def fleet(self, *words):
+        environment = {"QUIRE": self.options.generator, "DATA": self.folder, "OUT": self.folder}
+        environment |= {"TENANTS": self.tenants, "HOT_TENANTS": self.hot_tenants}
+        done = subprocess.run(
+            [ROOT / "benchmarks/fleet", self.folder, *words],
+            env=os.environ | {name: str(value) for name, value in environment.items()},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            check=False,
+        )
+        if done.returncode:
+            sys.exit(done.stdout)
+
+    def prepare(self, tenants, hot_tenants):
+        self.tenants, self.hot_tenants = tenants, hot_tenants
+        self.fleet("prepare", *map(self.address, self.nodes()))
+        trust = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.security / "ca.pem"))
+        self.http = urllib.request.build_opener(urllib.request.ProxyHandler({}), trust)
+        login = re.search(r'username="(.*?)" +password="(.*?)"', (self.folder / "login").read_text())
+        self.authorization = "Basic " + base64.b64encode(":".join(login.groups()).encode()).decode()
+
+    def settings(self):
+        own = [word for key, value in self.own_settings.items() for word in ("--set", f"{key}={value}")]
+        return own + [word for setting in self.options.set for word in ("--set", setting)]
+
+    def start_all(self):
+        self.write_launcher()
+        self.processes = [self.launch(node, [self.launcher], self.settings(), {}) for node in self.nodes()]
+        for node, process in zip(self.nodes(), self.processes):
+            until(f"node {node} to be ready", lambda: process.poll() is not None or self.ask(node, "/health/ready"))
+            if process.poll() is not None:
+                sys.exit(f"node {node} exited:\n{self.log(node)[-1000:]}")
+        if self.secure:
+            self.fleet("tenants")
+
+    def fetch(self, url, headers=None):
+        """The body of the answer, or None if there is no good one."""
+        with suppress(OSError), self.http.open(urllib.request.Request(url, headers=headers or {}), timeout=10) as answer:
+            return answer.read()
+
+    def ask(self, node, path):
+        if not self.secure:
+            return super().ask(node, path)
+        return self.fetch(f"https://{self.host(node)}:{self.port(node) + 3}{path}", {"Authorization": self.authorization})
+
+    def metrics(self):
+        """Each of Quire's series, summed over the nodes, and the time."""
+        sums = Counter(time=time.monotonic())
+        for node in self.nodes():
+            page = until(f"node {node}'s metrics", lambda: self.ask(node, "/metrics"), seconds=30).decode()
+            for name, value in re.findall(r"^(quire_\S+) (\S+)$", page, re.MULTILINE):
+                sums[name] += float(value)
+        return sums
+
+    def expect_door(self, port):
+        self.own_settings |= {"front.door": f"{self.host(1)}:{port}", "front.door.proxies": DOOR_SOURCE}
+
+    @contextmanager
+    def door(self, port):
+        """Runs HAProxy on the caller's cores, and gives its processes."""
+        command = [self.options.generator, "door", "run", "--dir", self.folder, "--listen", f"{self.host(1)}:{port}"]
+        command += ["--source", DOOR_SOURCE, "--connections-per-address", "40000", "--bootstrap", self.bootstrap]
+        keeper = subprocess.Popen([*command, *self.login()], stdout=sys.stderr, start_new_session=True)
+        try:
+            until("the front door", lambda: is_listening(self.host(1), port + self.size), seconds=60)
+            time.sleep(2)
+            yield subprocess.check_output(["pgrep", "-s", str(keeper.pid)], text=True).split()
+        finally:
+            os.killpg(keeper.pid, signal.SIGKILL)
