@@ -20,13 +20,27 @@ public interface Bucket extends ByteRanges {
     /** @param storedMillis when the store got the object, by its own clock and perhaps in whole seconds. 0 if it doesn't tell. */
     record Listed(String key, long sizeBytes, long storedMillis) {}
 
+    /** @param last where the next page begins, or empty at the end. A page may have no keys, though more follow. */
+    record HiddenPage(List<String> keys, String last) {
+        public static final HiddenPage NONE = new HiddenPage(List.of(), "");
+    }
+
     /** One that fails may still take effect, even later. So it may be repeated only with the same bytes. */
     CompletableFuture<Void> put(String key, List<ByteBuffer> parts);
 
     /** The first keys after {@code after} that start so, in order, or none at the end. Recent changes may not show. */
     CompletableFuture<List<Listed>> list(String startingWith, String after);
 
-    /** Keys that don't exist are no error. One that fails may have deleted some, or all but its {@link BucketException#refusedKeys}. */
+    /**
+     * Like {@link #list}, but for the keys that have no object, and of which the store still keeps versions. It gives none if the store
+     * has no such listing, or the login no right to it.
+     */
+    CompletableFuture<HiddenPage> listHidden(String startingWith, String after);
+
+    /**
+     * Erases every version of the keys. Those that don't exist are no error. One that fails may have erased some, or all but its {@link
+     * BucketException#refusedKeys}, and may have left others {@linkplain #listHidden hidden}.
+     */
     CompletableFuture<Void> delete(List<String> keys);
 
     /** The objects under another prefix of the same store, which is empty or ends in a slash. */

@@ -18,6 +18,10 @@ public record BucketAddress(URI endpoint, String region, String name, String pre
         return bare.isEmpty() ? "" : bare + "/";
     }
 
+    String withoutPrefix(String wholeKey) {
+        return wholeKey.substring(prefix.length());
+    }
+
     @Override
     public String toString() {
         return "bucket " + name + " at " + endpoint;

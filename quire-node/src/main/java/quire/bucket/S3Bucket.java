@@ -50,7 +50,6 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final ExecutorService threads;
     private final StoreClock clock;
     private final Duration deadline;
-    private final S3Deletions deletions;
 
     /** @param deadline for a whole call, which is tried once. One that carries many bytes gets {@linkplain Bucket#transferMillis longer}. */
     public S3Bucket(BucketAddress address, AwsCredentialsProvider keys, Duration deadline) {
@@ -80,7 +79,6 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .addExecutionInterceptor(clock)
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
-        this.deletions = new S3Deletions(client);
     }
 
     private S3Bucket(S3Bucket other, String prefix) {
@@ -90,7 +88,6 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         this.threads = other.threads;
         this.clock = other.clock;
         this.deadline = other.deadline;
-        this.deletions = other.deletions;
     }
 
     @Override
@@ -107,13 +104,12 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
         return call("write " + key, () -> {
             long length = parts.stream().mapToLong(ByteBuffer::remaining).sum();
-            var response = client.putObject(
+            client.putObject(
                     request -> request.bucket(address.name())
                             .key(address.prefix() + key)
                             .contentMD5(md5(parts))
                             .overrideConfiguration(allowingFor(length)),
                     RequestBody.fromContentProvider(() -> stream(parts), length, "application/octet-stream"));
-            deletions.noteVersion(response.versionId());
             return null;
         });
     }
@@ -189,7 +185,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .filter(object -> !object.key().endsWith("/"))
                         .limit(MAX_KEYS)
                         .map(object -> new Listed(
-                                object.key().substring(address.prefix().length()),
+                                address.withoutPrefix(object.key()),
                                 object.size(),
                                 object.lastModified() == null
                                         ? 0
@@ -210,12 +206,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
+        return call("list the versions of " + startingWith, () -> new S3Versions(client, address).hidden(startingWith, after));
+    }
+
+    @Override
     public CompletableFuture<Void> delete(List<String> keys) {
         if (keys.isEmpty()) {
             return WatchedFuture.completedFuture(null);
         }
         return call("delete " + keys.getFirst(), () -> {
-            deletions.delete(address, keys);
+            new S3Deletions(client, address).erase(keys);
             return null;
         });
     }

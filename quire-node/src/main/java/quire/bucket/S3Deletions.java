@@ -1,112 +1,144 @@
 package quire.bucket;
 
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.bucket.S3Versions.Version;
 import quire.feature.tiering.bucket.Failures;
+import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Erases objects, also from a store that has no DeleteObjects, or that keeps versions. Its calls block, and any thread may make them. */
+/**
+ * One erasure of some keys, also from a store that keeps versions, or has no DeleteObjects. It blocks, and knows of the bucket only what
+ * its own calls tell it.
+ *
+ * <p>It first deletes the keys as every store and login can. A bucket that has ever had versioning answers that it has added delete
+ * markers, and those keys count as refused unless their versions are then listed and deleted.
+ */
 final class S3Deletions {
     private static final int CALLS_AT_ONCE = 16;
-    private static final Set<Integer> STATUSES_OF_AN_UNKNOWN_CALL = Set.of(400, 404, 405, 501);
 
-    private record Refusal(String key, BucketException why) {}
+    private record Target(String key, @Nullable String versionId) {
+        String action() {
+            return (versionId == null ? "delete " : "delete a version of ") + key;
+        }
+    }
+
+    private record Outcome(String key, boolean isMarker, @Nullable BucketException refusal) {}
 
     private final S3Client client;
-    private volatile boolean keepsVersions;
+    private final BucketAddress address;
+    private final SequencedMap<String, BucketException> refusals = new LinkedHashMap<>();
 
-    S3Deletions(S3Client client) {
+    S3Deletions(S3Client client, BucketAddress address) {
         this.client = client;
+        this.address = address;
     }
 
-    /** Given what the answer to a PUT says. */
-    void noteVersion(@Nullable String versionId) {
-        if (versionId != null && !versionId.equals("null")) {
-            keepsVersions = true;
-        }
-    }
-
-    void delete(BucketAddress address, List<String> keys) {
-        List<Refusal> refusals = new ArrayList<>(deleteCurrent(address, keys));
-        if (keepsVersions) {
-            refusals.addAll(forEach(address, keys, key -> deleteVersions(address, key)));
-        }
-        refusals.removeIf(refusal -> refusal.why.reason() == Reason.NO_SUCH_OBJECT);
+    void erase(List<String> keys) {
+        Set<String> marked = delete(keys.stream().map(key -> new Target(key, null)).toList());
+        List<Version> versions = versionsOf(keys, marked);
+        deleteVersions(versions, version -> !version.isMarker());
+        // Last, or an object of which a version is refused would come back.
+        deleteVersions(versions, Version::isMarker);
         if (!refusals.isEmpty()) {
-            BucketException first = refusals.getFirst().why;
-            throw new BucketException(
-                    first.reason(),
-                    Failures.describe(first),
-                    refusals.stream().map(Refusal::key).distinct().toList());
+            BucketException first = refusals.firstEntry().getValue();
+            throw new BucketException(first.reason(), Failures.describe(first), List.copyOf(refusals.keySet()));
         }
     }
 
-    private List<Refusal> deleteCurrent(BucketAddress address, List<String> keys) {
-        List<ObjectIdentifier> objects = keys.stream()
-                .map(key ->
-                        ObjectIdentifier.builder().key(address.prefix() + key).build())
-                .toList();
+    /** It asks even if no key is marked, since a store can keep versions without markers. */
+    private List<Version> versionsOf(List<String> keys, Set<String> marked) {
         try {
-            return client
-                    .deleteObjects(request -> request.bucket(address.name())
-                            .delete(all -> all.objects(objects).quiet(true)))
-                    .errors()
-                    .stream()
-                    .map(error -> new Refusal(
-                            error.key().substring(address.prefix().length()),
-                            S3Errors.of(address, "delete " + error.key(), 0, error.code(), error.message())))
-                    .toList();
+            List<Version> versions = new S3Versions(client, address).of(keys, !marked.isEmpty());
+            Set<String> unlisted = new HashSet<>(marked);
+            versions.forEach(version -> unlisted.remove(version.key()));
+            unlisted.forEach(key -> refusals.putIfAbsent(
+                    key,
+                    S3Errors.failure(Reason.UNAVAILABLE, address, "erase " + key, "it has versions that the server doesn't list")));
+            return versions;
         } catch (S3Exception e) {
-            if (!STATUSES_OF_AN_UNKNOWN_CALL.contains(e.statusCode())) {
+            marked.forEach(key -> refusals.putIfAbsent(key, S3Errors.of(address, "list the versions of " + key, e)));
+            return List.of();
+        }
+    }
+
+    private void deleteVersions(List<Version> versions, Predicate<Version> isWanted) {
+        List<Target> targets = versions.stream()
+                .filter(isWanted.and(version -> !refusals.containsKey(version.key())))
+                .map(version -> new Target(version.key(), version.id()))
+                .toList();
+        for (List<Target> some : targets.stream().gather(Gatherers.windowFixed(Bucket.MAX_KEYS)).toList()) {
+            try {
+                var _ = delete(some);
+            } catch (S3Exception e) {
+                some.forEach(target -> refusals.putIfAbsent(target.key, S3Errors.of(address, target.action(), e)));
+            }
+        }
+    }
+
+    /** Returns the keys for which the server speaks of a delete marker. */
+    private Set<String> delete(List<Target> targets) {
+        List<Outcome> outcomes;
+        try {
+            outcomes = deleteTogether(targets);
+        } catch (S3Exception e) {
+            if (!S3Errors.isUnknownCall(e)) {
                 throw e;
             }
-            return forEach(
-                    address,
-                    keys,
-                    key -> client.deleteObject(
-                            request -> request.bucket(address.name()).key(key)));
+            outcomes = targets.stream().gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::deleteAlone)).toList();
         }
+        Set<String> marked = new HashSet<>();
+        for (Outcome outcome : outcomes) {
+            if (outcome.refusal instanceof BucketException refusal && refusal.reason() != Reason.NO_SUCH_OBJECT) {
+                refusals.putIfAbsent(outcome.key, refusal);
+            } else if (outcome.isMarker) {
+                marked.add(outcome.key);
+            }
+        }
+        return marked;
     }
 
-    /** In a bucket with versioning, a deletion has only added a marker. */
-    private void deleteVersions(BucketAddress address, String key) {
-        var listed = client.listObjectVersions(
-                request -> request.bucket(address.name()).prefix(key));
-        Stream.concat(
-                        listed.versions().stream()
-                                .filter(version -> version.key().equals(key))
-                                .map(ObjectVersion::versionId),
-                        listed.deleteMarkers().stream()
-                                .filter(marker -> marker.key().equals(key))
-                                .map(DeleteMarkerEntry::versionId))
-                .forEachOrdered(id -> client.deleteObject(
-                        request -> request.bucket(address.name()).key(key).versionId(id)));
-    }
-
-    /** The call is given each key with its prefix. */
-    private static List<Refusal> forEach(BucketAddress address, List<String> keys, Consumer<String> call) {
-        return keys.stream()
-                .gather(Gatherers.<String, Optional<Refusal>>mapConcurrent(CALLS_AT_ONCE, key -> {
-                    try {
-                        call.accept(address.prefix() + key);
-                        return Optional.empty();
-                    } catch (S3Exception e) {
-                        return Optional.of(new Refusal(key, S3Errors.of(address, "delete " + key, e)));
-                    }
-                }))
-                .flatMap(Optional::stream)
+    private List<Outcome> deleteTogether(List<Target> targets) {
+        List<ObjectIdentifier> objects = targets.stream()
+                .map(target -> ObjectIdentifier.builder()
+                        .key(address.prefix() + target.key)
+                        .versionId(target.versionId)
+                        .build())
                 .toList();
+        DeleteObjectsResponse response =
+                client.deleteObjects(request -> request.bucket(address.name()).delete(all -> all.objects(objects)));
+        return Stream.concat(
+                        response.deleted().stream()
+                                .map(each -> new Outcome(
+                                        address.withoutPrefix(each.key()), Boolean.TRUE.equals(each.deleteMarker()), null)),
+                        response.errors().stream().map(error -> {
+                            var target = new Target(address.withoutPrefix(error.key()), error.versionId());
+                            return new Outcome(
+                                    target.key, false, S3Errors.of(address, target.action(), 0, error.code(), error.message()));
+                        }))
+                .toList();
+    }
+
+    private Outcome deleteAlone(Target target) {
+        try {
+            var response = client.deleteObject(request -> request.bucket(address.name())
+                    .key(address.prefix() + target.key)
+                    .versionId(target.versionId));
+            return new Outcome(target.key, Boolean.TRUE.equals(response.deleteMarker()), null);
+        } catch (S3Exception e) {
+            return new Outcome(target.key, false, S3Errors.of(address, target.action(), e));
+        }
     }
 }

@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import java.util.Set;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quire.spi.BucketException;
@@ -8,7 +9,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Words a server's refusal so that it names what the operator must change. */
 final class S3Errors {
+    private static final Set<Integer> STATUSES_OF_AN_UNKNOWN_CALL = Set.of(400, 404, 405, 501);
+
     private S3Errors() {}
+
+    static boolean isUnknownCall(S3Exception refusal) {
+        return STATUSES_OF_AN_UNKNOWN_CALL.contains(refusal.statusCode());
+    }
 
     static BucketException of(BucketAddress address, String what, RuntimeException failure) {
         if (failure instanceof S3Exception refusal && refusal.awsErrorDetails() != null) {
@@ -27,7 +34,7 @@ final class S3Errors {
         String said = code == null ? " (HTTP " + status + ")" : " (" + code + ": " + message + ")";
         return switch (Objects.toString(code, "")) {
             // Only the server's own word shows that an object is gone. A proxy's bare 404 doesn't.
-            case "NoSuchKey" -> failure(Reason.NO_SUCH_OBJECT, address, what, "there is no such object");
+            case "NoSuchKey", "NoSuchVersion" -> failure(Reason.NO_SUCH_OBJECT, address, what, "there is no such object");
             case "NoSuchBucket", "InvalidBucketName" ->
                 failure(Reason.MISCONFIGURED, address, what, "there is no such bucket" + said);
             case "PermanentRedirect", "AuthorizationHeaderMalformed" ->

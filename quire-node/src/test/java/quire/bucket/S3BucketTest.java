@@ -1,5 +1,8 @@
 package quire.bucket;
 
+import quire.feature.tiering.bucket.HiddenKeys;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -237,33 +240,93 @@ class S3BucketTest {
     }
 
     @Test
-    void aBucketThatKeepsVersionsHasThoseErasedToo() throws IOException {
-        List<String> deleted = new CopyOnWriteArrayList<>();
-        Bucket bucket = openMock(DEADLINE, exchange -> {
-            exchange.getResponseHeaders().add("x-amz-version-id", "v1");
-            if (exchange.getRequestMethod().equals("DELETE")) {
-                deleted.add(exchange.getRequestURI().toString());
-            }
-            reply(
-                    exchange,
-                    200,
-                    switch (exchange.getRequestMethod()) {
-                        case "POST" -> "<DeleteResult/>";
-                        case "GET" -> """
-    <ListVersionsResult><DeleteMarker><Key>a</Key><VersionId>v2</VersionId></DeleteMarker>
-    <Version><Key>a</Key><VersionId>v1</VersionId></Version>
-    <Version><Key>another</Key><VersionId>v3</VersionId></Version></ListVersionsResult>""";
-                        default -> "";
-                    });
-        });
+    void aStoreWithoutVersionsHidesNothing() {
+        Bucket bucket = open("unversioned");
+        bucket.put("a/0", List.of(ByteBuffer.allocate(1))).join();
+        bucket.put("a/1", List.of(ByteBuffer.allocate(1))).join();
+        bucket.delete(List.of("a/0")).join();
 
-        bucket.put("a", List.of(ByteBuffer.allocate(1))).join();
-        bucket.delete(List.of("a")).join();
-
-        assertThat(deleted).containsExactly("/quire/a?versionId=v1", "/quire/a?versionId=v2");
+        assertThat(bucket.listHidden("a/", "").join()).isEqualTo(Bucket.HiddenPage.NONE);
     }
 
-    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void everyVersionIsErasedByAProcessThatHasWrittenNothing(boolean usesMarkers) throws IOException {
+        var store = new VersionedStore(usesMarkers, 1000);
+        store.add("p/a", "p/a", "p/another");
+
+        openMock(store).delete(List.of("a")).join();
+
+        assertThat(store.keys()).containsExactly("p/another");
+    }
+
+    @Test
+    void aThousandKeysTakeAFewRequestsHoweverManyLieBetweenThem() throws IOException {
+        var store = new VersionedStore(true, 1000);
+        List<String> keys = IntStream.range(0, 20_000).mapToObj("f/%05d"::formatted).toList();
+        keys.forEach(key -> store.add("p/" + key));
+        List<String> doomed = new ArrayList<>(keys.subList(3000, 3998));
+        doomed.addAll(List.of("f/00007", "f/19990"));
+
+        openMock(store).delete(doomed).join();
+
+        assertThat(store.keys()).hasSize(19_000).doesNotContain("p/f/00007", "p/f/03997", "p/f/19990");
+        assertThat(store.requests).hasValueLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void randomKeysAreErasedAndFoundHiddenAcrossPages() throws IOException {
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 10; round++) {
+            var store = new VersionedStore(true, 1 + random.nextInt(6));
+            List<String> keys = IntStream.range(0, 30).mapToObj("f/%02d"::formatted).toList();
+            keys.forEach(key -> IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> store.add("p/" + key)));
+            List<String> doomed = keys.stream().filter(_ -> random.nextInt(4) == 0).toList();
+            Bucket bucket = openMock(store);
+            store.mayDeleteVersions = false;
+            assertRefuses(bucket, doomed, "delete a version of");
+
+            List<String> hidden = new ArrayList<>();
+            HiddenKeys.sweep(bucket, "f/", page -> {
+                        hidden.addAll(page);
+                        return CompletableFuture.completedFuture(null);
+                    })
+                    .join();
+            store.mayDeleteVersions = true;
+            bucket.delete(hidden).join();
+
+            assertThat(hidden).isEqualTo(doomed);
+            assertThat(store.keys().stream().map(key -> key.substring(2)).distinct())
+                    .containsExactlyElementsOf(keys.stream().filter(key -> !doomed.contains(key)).toList());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {403, 501})
+    void versionsThatCannotBeListedAreARefusalOnlyIfTheBucketHasMarkers(int status) throws IOException {
+        var marking = new VersionedStore(true, 1000);
+        var plain = new VersionedStore(false, 1000);
+        marking.listingStatus = status;
+        plain.listingStatus = status;
+
+        assertRefuses(openMock(marking), List.of("a"), "list the versions of a");
+        assertThat(openMock(plain).delete(List.of("a"))).succeedsWithin(DEADLINE);
+        assertThat(openMock(plain).listHidden("", "").join()).isEqualTo(Bucket.HiddenPage.NONE);
+    }
+
+    private static void assertRefuses(Bucket bucket, List<String> keys, String words) {
+        assertThat(catchThrowable(bucket.delete(keys)::join))
+                .cause()
+                .hasMessageContaining(words)
+                .isInstanceOfSatisfying(
+                        BucketException.class, e -> assertThat(e.refusedKeys()).containsExactlyInAnyOrderElementsOf(keys));
+    }
+
+    private Bucket openMock(VersionedStore store) throws IOException {
+        return openMock(DEADLINE, store).under("p/");
+    }
+
+    static void reply(HttpExchange exchange, int status, String body) throws IOException {
         exchange.getRequestBody().readAllBytes();
         exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : 0);
         if (!body.isEmpty()) {

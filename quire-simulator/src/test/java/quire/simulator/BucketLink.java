@@ -29,6 +29,11 @@ record BucketLink(Bucket bucket, Lane answers, LongSupplier nodeAheadMillis) imp
     }
 
     @Override
+    public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
+        return deliver(bucket.listHidden(startingWith, after));
+    }
+
+    @Override
     public CompletableFuture<Void> delete(List<String> keys) {
         return deliver(bucket.delete(keys));
     }

@@ -89,7 +89,7 @@ public final class BucketWatch {
         listener = listener.andThen(onCommitted);
     }
 
-    /** The bucket loses an object, or all but its beginning. */
+    /** The bucket loses all but an object's beginning, or somebody deletes it. Its old version must then stay while a map names it. */
     public void spoil(String key, boolean keepsBeginning) {
         world.note(() -> "FAULT the bucket spoils " + key);
         spoiled.putIfAbsent(key, cluster.bucket().objects().getOrDefault(key, new byte[0]));
@@ -97,9 +97,11 @@ public final class BucketWatch {
                 .map(Run::object)
                 .filter(run -> run.key().equals(key))
                 .forEach(run -> withSpoiledRun.add(run.journal()));
-        cluster.bucket()
-                .objects()
-                .computeIfPresent(key, (_, bytes) -> keepsBeginning ? Arrays.copyOf(bytes, 80) : null);
+        if (keepsBeginning) {
+            cluster.bucket().objects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, 80));
+        } else {
+            cluster.bucket().hide(key);
+        }
     }
 
     boolean hasSpoiledAny() {
@@ -241,9 +243,10 @@ public final class BucketWatch {
         return Objects.requireNonNull(node.process()).store.replica(journal).state();
     }
 
-    /** The keys of the objects that have this text anywhere, whether they count or not. */
+    /** The keys of the objects and hidden versions that have this text anywhere, whether they count or not. */
     public List<String> objectsHolding(String text) {
-        return cluster.bucket().objects().entrySet().stream()
+        return Stream.of(cluster.bucket().objects(), cluster.bucket().hidden())
+                .flatMap(objects -> objects.entrySet().stream())
                 .filter(object -> new String(object.getValue(), StandardCharsets.ISO_8859_1).contains(text))
                 .map(Map.Entry::getKey)
                 .toList();

@@ -59,7 +59,7 @@ public final class TierCommand {
             status.nodes()
                     .forEach(node -> table.row(
                             node.node(),
-                            !node.trouble().isEmpty() ? "failing" : node.isBehind() ? "behind" : "ok",
+                            condition(node),
                             Table.bytes(node.storedBytes()),
                             Table.bytes(node.liveBytes()),
                             Table.bytes(node.waitingBytes()),
@@ -72,6 +72,13 @@ public final class TierCommand {
         }
         status.problems().forEach(lines::add);
         return lines.toString();
+    }
+
+    private static String condition(TierStatus node) {
+        if (!node.trouble().isEmpty()) {
+            return "failing";
+        }
+        return node.isBehind() ? "behind" : node.warnings().isEmpty() ? "ok" : "warning";
     }
 
     @Command(

@@ -1,5 +1,7 @@
 package quire.feature.tiering;
 
+import quire.feature.tiering.bucket.Failures;
+import quire.spi.BucketException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +29,23 @@ record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {
     }
 
     @Override
+    public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
+        return store.listHidden(prefix + startingWith, prefix + after)
+                .thenApply(page -> new HiddenPage(
+                        withoutPrefix(page.keys()), page.last().isEmpty() ? "" : page.last().substring(prefix.length())));
+    }
+
+    private List<String> withoutPrefix(List<String> keys) {
+        return keys.stream().map(key -> key.substring(prefix.length())).toList();
+    }
+
+    @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        return store.delete(keys.stream().map(key -> prefix + key).toList());
+        return store.delete(keys.stream().map(key -> prefix + key).toList())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Failures.cause(failure) instanceof BucketException refusal
+                                ? new BucketException(refusal.reason(), Failures.describe(refusal), withoutPrefix(refusal.refusedKeys()))
+                                : failure));
     }
 
     @Override

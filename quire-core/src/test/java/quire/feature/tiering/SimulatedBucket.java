@@ -43,9 +43,12 @@ public final class SimulatedBucket implements Bucket {
         KEY_UNLISTED
     }
 
+    private static final int HIDDEN_KEYS_PER_PAGE = 16;
+
     private final RandomGenerator random;
     private final Executor carrier;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final NavigableMap<String, byte[]> hidden = new TreeMap<>();
     private final Map<String, byte[]> everPut = new TreeMap<>();
     private final Map<String, Long> storedMillis = new TreeMap<>();
     private final List<Runnable> latePuts = new ArrayList<>();
@@ -57,6 +60,7 @@ public final class SimulatedBucket implements Bucket {
     private Predicate<String> undeletable = _ -> false;
     private Predicate<String> denied = _ -> false;
     private LongSupplier clock = () -> 0;
+    private boolean refusesVersions;
     private long gets;
     private long puts;
 
@@ -84,7 +88,25 @@ public final class SimulatedBucket implements Bucket {
         denied = keys;
     }
 
+    /** It keeps versions, and the login may neither list nor delete them. So a deletion only hides an object. */
+    public void refuseVersions(boolean refuses) {
+        refusesVersions = refuses;
+    }
+
+    /** As when somebody deletes the object from a bucket that keeps versions. */
+    public void hide(String key) {
+        if (objects.remove(key) instanceof byte[] bytes) {
+            hidden.put(key, bytes);
+        }
+    }
+
+    /** The versions of objects that have been deleted, and not erased. */
+    public Map<String, byte[]> hidden() {
+        return hidden;
+    }
+
     public void heal() {
+        refusesVersions = false;
         faults.clear();
     }
 
@@ -197,17 +219,28 @@ public final class SimulatedBucket implements Bucket {
                 .toList());
     }
 
+    /** Its pages are short, so that small buckets have several. */
+    @Override
+    public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
+        return call(() -> {
+            List<String> keys = hidden.tailMap(after, false).keySet().stream()
+                    .filter(key -> key.startsWith(startingWith) && !objects.containsKey(key) && !refusesVersions)
+                    .limit(HIDDEN_KEYS_PER_PAGE)
+                    .toList();
+            return new HiddenPage(keys, keys.size() < HIDDEN_KEYS_PER_PAGE ? "" : keys.getLast());
+        });
+    }
+
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
         keys.forEach(beforeChanging);
         return call(() -> {
             keys.forEach(beforeDeleting);
-            keys.stream().filter(undeletable.negate()).forEach(objects::remove);
-            if (keys.stream().anyMatch(undeletable)) {
-                throw new BucketException(
-                        Reason.DENIED,
-                        "protected",
-                        keys.stream().filter(undeletable).toList());
+            keys.stream().filter(undeletable.negate()).forEach(this::hide);
+            List<String> left = keys.stream().filter(undeletable.or(_ -> refusesVersions)).toList();
+            keys.stream().filter(key -> !left.contains(key)).forEach(hidden::remove);
+            if (!left.isEmpty()) {
+                throw new BucketException(Reason.DENIED, "protected", left);
             }
             return null;
         });

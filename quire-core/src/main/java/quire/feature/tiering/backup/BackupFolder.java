@@ -1,5 +1,6 @@
 package quire.feature.tiering.backup;
 
+import quire.feature.tiering.bucket.HiddenKeys;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -128,6 +129,17 @@ public final class BackupFolder {
         return names.stream()
                 .dropWhile(name -> name.steadyMillis() > steadyMillis)
                 .toList();
+    }
+
+    /** Erases the versions that the bucket still keeps of this cluster's backups from before that one. */
+    CompletableFuture<Void> eraseHiddenBefore(BackupName oldestKept) {
+        return HiddenKeys.sweep(
+                bucket,
+                folder,
+                keys -> delete(keys.stream()
+                        .flatMap(key -> BackupName.parse(key.substring(folder.length()), 0).stream())
+                        .filter(name -> BackupName.NEWEST_FIRST.compare(name, oldestKept) > 0)
+                        .toList()));
     }
 
     /** Of this cluster's own, as many as one request takes. */

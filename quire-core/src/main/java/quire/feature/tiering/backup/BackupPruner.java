@@ -1,5 +1,7 @@
 package quire.feature.tiering.backup;
 
+import java.util.function.Function;
+import quire.feature.tiering.bucket.HiddenKeys;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -25,6 +27,7 @@ final class BackupPruner {
     private final BackupFolder folder;
     private final SortedSet<BackupName> known = new TreeSet<>(BackupName.NEWEST_FIRST);
     private @Nullable BackupName oldestKept;
+    private long sweepAtMillis;
 
     BackupPruner(NodeContext node, JournalContext journal, BackupFolder folder) {
         this.node = node;
@@ -47,7 +50,7 @@ final class BackupPruner {
     CompletableFuture<Void> prune(ControlLog log, Set<ObjectName> inUse) {
         List<BackupName> old = BackupFolder.madeBy(
                 known, journal.nowMillis() - bucket.settings().backupMillis());
-        if (old.isEmpty() || old.getFirst().equals(oldestKept)) {
+        if (old.isEmpty() || (old.getFirst().equals(oldestKept) && journal.nowMillis() < sweepAtMillis)) {
             return completedFuture(null);
         }
         // A deposed leader, or one that hasn't heard of an accepted loss, must delete nothing.
@@ -67,10 +70,12 @@ final class BackupPruner {
         return folder.read(old.getFirst(), Manifest::read)
                 .thenCompose(
                         oldest -> folder.delete(needless).thenCompose(_ -> deleteCopies(old.getFirst(), oldest, inUse)))
+                .thenCompose(_ -> folder.eraseHiddenBefore(old.getFirst()))
                 .thenRunAsync(
                         () -> {
                             needless.forEach(known::remove);
                             oldestKept = old.getFirst();
+                            sweepAtMillis = journal.nowMillis() + BackupTimes.of(bucket.settings()).sweepMillis();
                         },
                         node.engine());
     }
@@ -79,14 +84,17 @@ final class BackupPruner {
     private CompletableFuture<Void> deleteCopies(BackupName name, Manifest oldest, Set<ObjectName> inUse) {
         Set<ObjectName> needed = oldest.copies().stream().map(CopyObject::name).collect(Collectors.toSet());
         String copies = ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
-        return BackupFolder.listAll(bucket.bucket(), copies)
-                .thenCompose(listed -> bucket.deleteWhatCanBe(listed.stream()
-                        .flatMap(each -> ObjectName.parse(each.key()).stream())
+        Function<List<String>, CompletableFuture<Void>> deleteNeedless = keys -> bucket.deleteWhatCanBe(keys.stream()
+                        .flatMap(key -> ObjectName.parse(key).stream())
                         .filter(copy -> copy.epoch() < name.epoch()
                                 || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
                         .filter(copy -> !needed.contains(copy) && !inUse.contains(copy))
                         .limit(Bucket.MAX_KEYS)
                         .map(ObjectName::key)
-                        .toList()));
+                        .toList());
+        return BackupFolder.listAll(bucket.bucket(), copies)
+                .thenApply(listed -> listed.stream().map(Bucket.Listed::key).toList())
+                .thenCompose(deleteNeedless)
+                .thenCompose(_ -> HiddenKeys.sweep(bucket.bucket(), copies, deleteNeedless));
     }
 }

@@ -34,6 +34,11 @@ record BackupTimes(long everyMillis, long keptMillis) {
         return keptMillis / 4;
     }
 
+    /** Six hours between an idle journal's searches for what earlier deletions have left. */
+    long sweepMillis() {
+        return keptMillis / 2;
+    }
+
     /** An hour between deletions of old backups. */
     long pruneMillis() {
         return Math.max(keptMillis / 12, 2 * (everyMillis + retryMillis()));

@@ -27,7 +27,6 @@ final class CatalogBackups {
     private long savedVersion = -1;
     private long pruneAtMillis;
     private @Nullable BackupName latest;
-    private boolean mayHaveOld = true;
     private boolean isRetired;
     private boolean hasSeenMark;
 
@@ -59,7 +58,7 @@ final class CatalogBackups {
         if (clock.getAsLong() >= pruneAtMillis) {
             pruneAtMillis = clock.getAsLong() + times.pruneMillis();
             rhythm.run(
-                    () -> findLoss().thenCompose(_ -> mayHaveOld ? whenCurrent(this::prune) : completedFuture(null)));
+                    () -> findLoss().thenCompose(_ -> whenCurrent(this::prune)));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
             rhythm.run(() -> whenCurrent(() -> saveOnceMarked(askedAtMillis)));
@@ -107,7 +106,6 @@ final class CatalogBackups {
                         written -> {
                             latest = written;
                             savedVersion = name.position();
-                            mayHaveOld = true;
                             rhythm.onSaved(name, true);
                         },
                         node.engine());
@@ -130,9 +128,11 @@ final class CatalogBackups {
         }
         long keptFromMillis = clock.getAsLong() - times.keptMillis();
         return folder.list()
-                .thenCompose(names -> folder.delete(BackupFolder.madeBy(names, keptFromMillis).stream()
-                                .skip(1)
-                                .toList())
-                        .thenRunAsync(() -> mayHaveOld = names.size() > 1, node.engine()));
+                .thenApply(names -> BackupFolder.madeBy(names, keptFromMillis))
+                .thenCompose(old -> old.isEmpty()
+                        ? completedFuture(null)
+                        : folder.delete(old.subList(1, old.size()))
+                                .thenCompose(_ -> folder.eraseHiddenBefore(old.getFirst())))
+                .thenCompose(_ -> TakeOverRemains.erase(bucket.bucket(), node.cluster()));
     }
 }

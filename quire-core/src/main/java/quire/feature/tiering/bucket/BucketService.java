@@ -38,6 +38,7 @@ public final class BucketService implements NodeService {
     private final BucketTraffic traffic = new BucketTraffic();
     private final RefusedDeletions refusedDeletions = new RefusedDeletions();
     private long ticks;
+    private @Nullable CompletableFuture<Void> erasureTrial;
 
     /** @param clusterId gives 0 until it is known */
     public BucketService(
@@ -168,7 +169,23 @@ public final class BucketService implements NodeService {
         if (++ticks % Math.ceilDiv(settings().uploadMillis(), Ticks.MILLIS) == 0 && mayWrite()) {
             refusedDeletions.retrySome(bucket());
         }
+        if (isErasureTrialDue() && mayWrite()) {
+            erasureTrial = tryErasure();
+        }
         claim.tick(clusterId.getAsLong(), roll, restoration.get());
+    }
+
+    private boolean isErasureTrialDue() {
+        return erasureTrial == null
+                || (erasureTrial.isCompletedExceptionally()
+                        && ticks % Math.ceilDiv(NodeMarks.checkMillis(settings()), Ticks.MILLIS) == 0);
+    }
+
+    /** A restart forgets the refusals so far, and a login that may not list versions can't find what they left. This brings the warning back. */
+    private CompletableFuture<Void> tryErasure() {
+        var marks = new NodeMarks(bucket(), clusterId.getAsLong());
+        String name = "trial-" + roll.get().self();
+        return marks.put(name).thenCompose(_ -> deleteWhatCanBe(marks.keysOf(List.of(name))));
     }
 
     @Override

@@ -25,6 +25,7 @@ import quire.spi.BucketSettings;
  * nodes/CLUSTER/finalised             every node answers probes from now on
  * nodes/CLUSTER/probe-HEIR-MILLIS     a restored cluster asks whether any node still uses the prefix
  * nodes/CLUSTER/probe-HEIR-MILLIS-alive   one does
+ * nodes/CLUSTER/trial-ID   this node is finding out whether its login can erase
  * </pre>
  */
 public record NodeMarks(Bucket bucket, long clusterId) {

@@ -13,7 +13,7 @@ import quire.spi.BucketException;
 
 /**
  * The keys that the bucket wouldn't delete, though it answered. They hold up no other deletion, and are reported and tried again until
- * they are gone. Those that a restart forgets, or that don't fit, are found again by a listing. Any thread may call it.
+ * they are gone. Those that a restart forgets, or that don't fit, are found again by a listing, or among the {@link HiddenKeys}. Any thread may call it.
  */
 final class RefusedDeletions {
     /** With the server's reasons. The first is tried next. */
@@ -35,14 +35,22 @@ final class RefusedDeletions {
         refused.stream().limit(Bucket.MAX_KEYS - keys.size()).forEach(key -> keys.put(key, why));
     }
 
-    /** One folder's, since a request takes the keys of one cluster. The bucket's own service reports a failure. */
+    /**
+     * Tries one key, and the rest of its folder if that one goes: each deletion that fails may add a delete marker, and a request takes
+     * the keys of one cluster. The bucket's own service reports a failure.
+     */
     synchronized void retrySome(Bucket bucket) {
         if (!keys.isEmpty()) {
             String first = keys.firstEntry().getKey();
-            String folder = first.substring(0, first.indexOf('/') + 1);
-            var _ = delete(
-                    bucket,
-                    keys.keySet().stream().filter(key -> key.startsWith(folder)).toList());
+            var _ = delete(bucket, List.of(first)).thenRun(() -> retryBeside(bucket, first));
+        }
+    }
+
+    private synchronized void retryBeside(Bucket bucket, String tried) {
+        String folder = tried.substring(0, tried.indexOf('/') + 1);
+        List<String> others = keys.keySet().stream().filter(key -> key.startsWith(folder)).toList();
+        if (!keys.containsKey(tried) && !others.isEmpty()) {
+            var _ = delete(bucket, others);
         }
     }
 

@@ -95,6 +95,16 @@ final class RetryingBucket implements Bucket {
                 .start();
     }
 
+    @Override
+    public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
+        return new Call<>(
+                        BucketTraffic.Request.LIST,
+                        startingWith,
+                        0,
+                        () -> holderOf(startingWith).listHidden(startingWith, after))
+                .start();
+    }
+
     /** The keys must all be of one cluster. */
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {

@@ -29,6 +29,11 @@ public record ObjectName(long clusterId, int journal, int epoch, long epochId, l
         return journal >= FIRST_FOLDER_OF_COPIES;
     }
 
+    /** The journal whose object or copy this is. */
+    public int owningJournal() {
+        return isCopy() ? journal - FIRST_FOLDER_OF_COPIES : journal;
+    }
+
     /** The journal's own, and that of its backups' copies. */
     public static Stream<String> folders(long clusterId, int journal) {
         return Stream.of(folder(clusterId, journal), folder(clusterId, copiesOf(journal)));

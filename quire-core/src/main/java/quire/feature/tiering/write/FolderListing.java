@@ -17,19 +17,20 @@ final class FolderListing {
 
     private FolderListing() {}
 
-    /**
-     * The visitor gets a page at a time. Keys that aren't objects' names are passed over.
-     *
-     * @param isSourceWanted picks, by their ids, the restored cluster's predecessors whose objects are listed too
-     */
+    /** The visitor gets a page at a time. Keys that aren't objects' names are passed over. */
     static CompletableFuture<Void> forEachPage(
             LeaderTerm term, LongPredicate isSourceWanted, Function<List<Found>, CompletableFuture<?>> visitor) {
+        return term.forEach(folders(term, isSourceWanted), folder -> forEachPageOf(term, folder, visitor));
+    }
+
+    /** @param isSourceWanted picks, by their ids, the restored cluster's predecessors whose objects are listed too */
+    static List<String> folders(LeaderTerm term, LongPredicate isSourceWanted) {
         List<String> folders = new ArrayList<>(List.of(ObjectName.folder(term.clusterId(), term.journal.id())));
         term.restoration().sources().stream()
                 .filter(source -> isSourceWanted.test(source.clusterId()))
                 .flatMap(source -> ObjectName.folders(source.clusterId(), term.journal.id()))
                 .forEach(folders::add);
-        return term.forEach(folders, folder -> forEachPageOf(term, folder, visitor));
+        return folders;
     }
 
     private static CompletableFuture<Void> forEachPageOf(

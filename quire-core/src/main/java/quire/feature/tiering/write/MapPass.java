@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.feature.tiering.bucket.HiddenKeys;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ final class MapPass {
                             count(extent, classes);
                         })
                         .thenRun(gaps::requireNone))
-                .thenCompose(_ -> isThorough ? compareWithListing() : completedFuture(null))
+                .thenCompose(_ -> isThorough ? compareWithListing().thenCompose(_ -> eraseHidden()) : completedFuture(null))
                 .thenComposeAsync(_ -> rewrite(plan()), term.bucket.worker())
                 .thenComposeAsync(_ -> commit(), term.bucket.worker())
                 .thenApply(_ -> new Result(marks, isCutShort));
@@ -100,8 +101,7 @@ final class MapPass {
         return FolderListing.forEachPage(term, source -> ownsSources || usedClusters.contains(source), page -> {
                     for (FolderListing.Found found : page) {
                         unlisted.remove(found.name());
-                        if (!uses.containsKey(found.name())
-                                && !otherwiseKnown.contains(found.name())
+                        if (isUnknown(found.name())
                                 && (ownsSources || found.name().clusterId() == term.clusterId())
                                 && strangers.size() < MAX_ORPHANS) {
                             strangers.add(found.name());
@@ -113,6 +113,35 @@ final class MapPass {
                         () -> strangers.stream().filter(this::canNeverCount).forEach(edit::retire), term.engine)
                 .thenCompose(_ -> term.forEach(
                         unlisted.stream().limit(RewritePlan.MAX_OBJECTS).toList(), this::noteIfLost));
+    }
+
+    private boolean isUnknown(ObjectName object) {
+        return !uses.containsKey(object) && !otherwiseKnown.contains(object);
+    }
+
+    private CompletableFuture<Void> eraseHidden() {
+        return term.forEach(
+                FolderListing.folders(term, _ -> term.restoration().ownsSources()),
+                folder -> HiddenKeys.sweep(term.bucket.bucket(), folder, this::eraseOrphans));
+    }
+
+    /** Nothing can read a hidden object, so it needs no retirement and no grace. It is held after a loss as in {@link ObjectCollector}. */
+    private CompletableFuture<Void> eraseOrphans(List<String> hidden) {
+        return completedFuture(term.service.node)
+                .thenComposeAsync(node -> node.barrier().sync(), term.engine)
+                .thenComposeAsync(
+                        isCurrent -> {
+                            term.requireLeading();
+                            if (!isCurrent || term.service.node.cluster().acceptedLosses().holdsDeletions()) {
+                                return completedFuture(null);
+                            }
+                            return term.bucket.deleteWhatCanBe(hidden.stream()
+                                    .flatMap(key -> ObjectName.parse(key).stream())
+                                    .filter(object -> isUnknown(object) && canNeverCount(object))
+                                    .map(ObjectName::key)
+                                    .toList());
+                        },
+                        term.engine);
     }
 
     /**
