@@ -1,7 +1,6 @@
 package quire.node.config;
 
 import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -23,9 +22,10 @@ import quire.model.metadata.Address;
  *
  * @param address what it advertises
  * @param controllers the founders of a new cluster, and afterwards the nodes to ask who the controllers are
+ * @param bindHost where all four ports listen. If empty, it is chosen here, once, since look-ups can differ from one to the next.
  */
 public record NodeConfig(
-        int id, Path data, Address address, SortedMap<Integer, Address> controllers, Settings settings) {
+        int id, Path data, Address address, SortedMap<Integer, Address> controllers, Settings settings, String bindHost) {
     private static final Pattern CONTROLLER = Pattern.compile("(\\d{1,9})@(.+)");
 
     public NodeConfig {
@@ -47,21 +47,23 @@ public record NodeConfig(
         require(
                 listed.port() == address.port(),
                 "--controllers has node " + id + " on port " + listed.port() + ", but --port is " + address.port());
-        require(
-                !settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()),
-                address.host() + " is not a loopback address, and nothing authenticates clients or nodes;"
-                        + " add --set auth=scram or, if the network is trusted, add --set auth=none");
-        String bind = settings.get(Settings.BIND);
-        require(
-                !settings.get(Settings.AUTH).isEmpty() || bind.isEmpty() || isLoopback(bind),
-                "bind=" + bind + " is not a loopback address, and nothing authenticates clients or nodes;"
-                        + " add --set auth=scram or, if the network is trusted, add --set auth=none");
+        if (bindHost.isEmpty()) {
+            List<String> others = controllers.entrySet().stream()
+                    .filter(controller -> controller.getKey() != id)
+                    .map(controller -> controller.getValue().host())
+                    .toList();
+            bindHost = ListenAddress.BY_DNS.choose(address.host(), others, settings);
+        }
         require(
                 settings.get(Settings.AUTH).equals("scram")
                         != settings.get(Settings.SECURITY_DIR).isEmpty(),
                 "auth=scram and security.dir must be set together");
         frontDoor(id, settings);
         requireWholeBucket(settings);
+    }
+
+    public NodeConfig(int id, Path data, Address address, SortedMap<Integer, Address> controllers, Settings settings) {
+        this(id, data, address, controllers, settings, "");
     }
 
     /** Reads {@code ID@HOST:PORT,...}. */
@@ -76,16 +78,6 @@ public record NodeConfig(
             require(controllers.put(id, address) == null, "--controllers lists node " + id + " twice");
         }
         return controllers;
-    }
-
-    /** Where all four ports listen. */
-    public String bindHost() {
-        String bind = settings.get(Settings.BIND);
-        if (!bind.isEmpty()) {
-            return bind;
-        }
-        // Without auth, a look-up that fails this time must not open every interface.
-        return settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()) ? address.host() : "0.0.0.0";
     }
 
     public FrontDoor frontDoor() {
@@ -127,7 +119,7 @@ public record NodeConfig(
     }
 
     public boolean isOpenToTheNetwork() {
-        return securityFolder().isEmpty() && !isLoopback(bindHost());
+        return securityFolder().isEmpty() && !ListenAddress.BY_DNS.isLoopback(bindHost);
     }
 
     /** What callers of the HTTP port may call this node. */
@@ -148,15 +140,6 @@ public record NodeConfig(
 
     public Path voterFolder() {
         return data.resolve("controller");
-    }
-
-    private static boolean isLoopback(String host) {
-        try {
-            return InetAddress.getByName(host).isLoopbackAddress();
-        } catch (UnknownHostException e) {
-            // An orchestrator may publish a node's name only after the node has started.
-            return false;
-        }
     }
 
     private static void requirePorts(String what, Address address) {

@@ -31,7 +31,8 @@ public final class Settings {
             "a name or an IP address",
             HostPort::tryParseHost,
             "The address to listen on. If unset, a loopback `--host` is bound as given, and any other listens on all"
-                    + " interfaces."));
+                    + " interfaces. A machine's own name isn't taken for loopback when the other controllers are on other machines,"
+                    + " even if `/etc/hosts` maps it to 127.0.1.1."));
 
     /**
      * {@code scram} keeps strangers out and tenants apart. It is off because it needs certificates and logins that only
