@@ -8,7 +8,9 @@
 #    In viewer.properties, the trust store is /etc/quire/viewer/ca.pem.
 # 2. Give two machines of their own the label and the taint quire/door, and put their addresses in front.door.proxies below.
 #    Point door.example.com at them, and open ports 19000 and up. Clients bootstrap from door.example.com:19000.
-# 3. kubectl -n quire apply -f kubernetes.yaml. After a later change, also run kubernetes-roll.
+# 3. Make a bucket for old messages and backups, as docs/operate/bucket.md says, and name it below. Keep a copy of backup.key elsewhere.
+#      kubectl -n quire create secret generic quire-bucket --from-file=credentials,backup.key
+# 4. kubectl -n quire apply -f kubernetes.yaml. After a later change, also run kubernetes-roll.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -19,10 +21,12 @@ data:
     security.dir=/etc/quire/security
     front.door=door.example.com:19000
     front.door.proxies=192.0.2.11,192.0.2.12
-  # A restarted pod has a new address, which the JVM would otherwise take 30 s to learn.
-  java.security: |
-    networkaddress.cache.ttl=1
-    networkaddress.cache.negative.ttl=1
+    bucket.endpoint=https://s3.eu-west-1.amazonaws.com
+    bucket.region=eu-west-1
+    bucket.name=example-quire
+    bucket.prefix=production
+    bucket.credentials=/etc/quire/bucket/credentials
+    bucket.key=/etc/quire/bucket/backup.key
 ---
 apiVersion: v1
 kind: ConfigMap
@@ -73,7 +77,8 @@ spec:
       labels: {app: quire}
     spec:
       terminationGracePeriodSeconds: 20
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      # By default the kubelet would open every data file to the group at each start, and the node would then flush them all.
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -89,6 +94,7 @@ spec:
             matchLabels: {app: quire}
       volumes:
         - {name: config, configMap: {name: quire}}
+        - {name: bucket, secret: {secretName: quire-bucket, defaultMode: 0440}}
         - {name: security, secret: {secretName: quire-security, defaultMode: 0440}}
         - {name: viewer, secret: {secretName: quire-viewer, defaultMode: 0440}}
       containers:
@@ -103,7 +109,7 @@ spec:
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             - {name: DOMAIN, value: quire.quire.svc}
-            - {name: JAVA_OPTS, value: -Xmx2g -Djava.security.properties=/etc/quire/config/java.security}
+            - {name: JAVA_OPTS, value: -Xmx2g}
           args:
             - node
             - --id=$(INDEX)
@@ -136,6 +142,7 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/quire}
             - {name: config, mountPath: /etc/quire/config}
+            - {name: bucket, mountPath: /etc/quire/bucket}
             - {name: security, mountPath: /etc/quire/security}
             - {name: viewer, mountPath: /etc/quire/viewer}
   volumeClaimTemplates:
@@ -164,7 +171,6 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       volumes:
         - {name: state, emptyDir: {}}
-        - {name: config, configMap: {name: quire}}
         - {name: viewer, secret: {secretName: quire-viewer, defaultMode: 0440}}
       containers:
         - name: door
@@ -172,12 +178,11 @@ spec:
           args: [door, run, --dir=/var/lib/quire, "--listen=0.0.0.0:19000"]
           envFrom: [{configMapRef: {name: quire-commands}}]
           env:
-            - {name: JAVA_OPTS, value: -Xmx128m -Djava.security.properties=/etc/quire/config/java.security}
+            - {name: JAVA_OPTS, value: -Xmx128m}
           readinessProbe:
             tcpSocket: {port: 19000}
           resources:
             requests: {cpu: "2", memory: 2Gi}
           volumeMounts:
             - {name: state, mountPath: /var/lib/quire}
-            - {name: config, mountPath: /etc/quire/config}
             - {name: viewer, mountPath: /etc/quire/viewer}

@@ -75,6 +75,7 @@ public final class Quire {
 
     public static void main(String[] args) {
         StopSignal.catchIfANodeIsToRun(args);
+        AddressCache.shorten();
         System.setOut(new PrintStream(new Stdout(), true, System.out.charset()));
         System.exit(run(args));
     }

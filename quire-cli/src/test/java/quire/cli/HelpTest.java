@@ -1,5 +1,7 @@
 package quire.cli;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
@@ -30,6 +32,18 @@ class HelpTest {
                         .map(CommandLine::getCommandName))
                 // A server, and two commands that print another program's file.
                 .containsExactly("run", "config", "completion");
+    }
+
+    @Test
+    void aSecondDataFolderIsRefusedInPlainWords() {
+        var said = new StringWriter();
+
+        int code = Quire.commandLine()
+                .setErr(new PrintWriter(said))
+                .execute("node --id 1 --data a --data=b --host h --port 1 --controllers c".split(" "));
+
+        assertThat(code).isEqualTo(2);
+        assertThat(said.toString()).startsWith("quire: --data is given twice, but a node has one folder");
     }
 
     @Test

@@ -18,8 +18,6 @@ import java.util.regex.Pattern;
 public record PropertiesFile(TextFile source, List<Entry> entries) {
     private static final Pattern CONTINUED = Pattern.compile("(?<!\\\\)(\\\\\\\\)*+\\\\$");
     private static final Pattern COMMENT_AFTER_VALUE = Pattern.compile("\\s(#|[;!]\\s|//\\s)");
-    private static final Pattern QUOTED = Pattern.compile("[\"'\\p{Pi}].*[\"'\\p{Pf}]");
-    private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}\\p{Z}&&[^ ]]");
 
     /** These may hold any character. */
     private static final Pattern SECRET_KEY = Pattern.compile("[\\w.]*(password|secret|jaas\\.config)");
@@ -80,16 +78,11 @@ public record PropertiesFile(TextFile source, List<Entry> entries) {
         if (SECRET_KEY.matcher(entry.key).matches()) {
             return;
         }
-        if (INVISIBLE.matcher(entry.key + entry.value).find()) {
-            throw file.error(
-                    entry.line, "there is an invisible character, such as a no-break space; type the line again");
-        }
+        file.requireVisible(entry.line, entry.key + entry.value);
         if (COMMENT_AFTER_VALUE.matcher(text).find()) {
             throw file.error(entry.line, "a comment needs a line of its own, beginning with #; in a value, write \\#");
         }
-        if (QUOTED.matcher(entry.value).matches()) {
-            throw file.error(entry.line, "the quotes would be part of the value; remove them");
-        }
+        file.requireUnquoted(entry.line, entry.value);
     }
 
     /** Refuses a key that is given two values. */

@@ -1,5 +1,6 @@
 package quire.input;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -27,6 +28,8 @@ public record TextFile(String name, List<String> lines) {
     private static final int MOST_BYTES = 64 << 20;
 
     private static final char UNDECODABLE = '\uFFFD';
+    private static final Pattern QUOTED = Pattern.compile("[\"'\\p{Pi}].*[\"'\\p{Pf}]");
+    private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}\\p{Z}&&[^ ]]");
 
     public static TextFile read(Path file) {
         try (InputStream in = Files.newInputStream(file)) {
@@ -92,6 +95,20 @@ public record TextFile(String name, List<String> lines) {
     /** For one of the lines. UTF-16 has a NUL beside each Latin letter. */
     public static boolean isUtf8(String line) {
         return line.indexOf(UNDECODABLE) < 0 && line.indexOf('\0') < 0;
+    }
+
+    /** For a part of that line. */
+    public void requireVisible(int line, String part) {
+        if (INVISIBLE.matcher(part).find()) {
+            throw error(line, "there is an invisible character, such as a no-break space; type the line again");
+        }
+    }
+
+    /** For a value on that line, in a format that has no quotes. */
+    public void requireUnquoted(int line, String value) {
+        if (QUOTED.matcher(value).matches()) {
+            throw error(line, "the quotes would be part of the value; remove them");
+        }
     }
 
     /** @param line counting from 1 */

@@ -1,5 +1,7 @@
 package quire.node;
 
+import java.io.UncheckedIOException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -75,6 +77,9 @@ final class NodeBucket {
             while (length > 0 && (bytes[length - 1] == '\n' || bytes[length - 1] == '\r')) {
                 length--;
             }
+            if (length == 0) {
+                throw new EOFException();
+            }
             if (length < MIN_SECRET_BYTES || bytes.length > MAX_SECRET_BYTES) {
                 throw new InputException(
                         "bucket.key: %s must hold %d to %d random bytes; `openssl rand -hex 32` makes some"
@@ -82,8 +87,9 @@ final class NodeBucket {
             }
             return Arrays.copyOf(bytes, length);
         } catch (IOException e) {
-            throw new InputException(
-                    "bucket.key: can't read " + file + " (" + e.getClass().getSimpleName() + ")");
+            // No wrong setting, after which a node isn't started again: whatever writes the file may only be late.
+            throw new UncheckedIOException(new IOException(
+                    "bucket.key: can't read " + file + " (" + e.getClass().getSimpleName() + ")", e));
         }
     }
 }

@@ -1,5 +1,11 @@
 package quire.cli.support;
 
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.MaxValuesExceededException;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -27,6 +33,9 @@ public final class Failures {
             command.usage(command.getErr());
             return CommandFailure.MISUSED;
         }
+        if (misuse instanceof MaxValuesExceededException && repeatedOption(command, args) instanceof String option) {
+            message = option + " is given twice" + (option.equals("--data") ? ", but a node has one folder" : "");
+        }
         List<String> near = misuse instanceof UnmatchedArgumentException u ? u.getSuggestions() : List.of();
         String advice = near.isEmpty()
                 ? "see `" + command.getCommandSpec().qualifiedName() + " --help`"
@@ -38,6 +47,19 @@ public final class Failures {
                         message.replaceFirst("^Error: ", "")
                                         .replaceFirst("^Unmatched (arguments?) (at|from) index \\d+", "unexpected $1")
                                 + "; " + advice));
+    }
+
+    /** The parser words a repeat within a group of options as a dump of its matches. */
+    private static @Nullable String repeatedOption(CommandLine command, String[] args) {
+        Set<String> seen = new HashSet<>();
+        return Stream.of(args)
+                .map(word -> word.replaceFirst("(?s)=.*", ""))
+                .filter(name -> command.getCommandSpec().findOption(name) instanceof OptionSpec option
+                        && name.startsWith("--")
+                        && !option.isMultiValue()
+                        && !seen.add(name))
+                .findFirst()
+                .orElse(null);
     }
 
     public static int reportFailure(Exception thrown, CommandLine command, ParseResult parsed) throws Exception {
