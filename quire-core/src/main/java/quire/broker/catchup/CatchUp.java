@@ -20,7 +20,7 @@ import quire.protocol.CopyMessage.WantState;
 public final class CatchUp {
     private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
-    /** How long an empty replica gives its leader to evict what the bucket has, so that it need not be copied. */
+    /** How long an empty replica gives its leader to evict half of what the bucket has, so that it need not be copied. */
     private static final int EVICTION_TICKS = 2 * Ticks.PER_SECOND;
 
     private final LocalJournal journal;
@@ -35,6 +35,7 @@ public final class CatchUp {
     private int ticksUntilAsking;
     private int fruitlessTicks;
     private int ticksLeftForEviction = EVICTION_TICKS;
+    private long evictableBytesAtWait = -1;
 
     /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
     public CatchUp(
@@ -70,10 +71,17 @@ public final class CatchUp {
     }
 
     private boolean awaitsEvictionIn(JournalState goal) {
+        long evictableBytes = Tiers.evictableBytes(goal);
+        if (evictableBytesAtWait < 0) {
+            evictableBytesAtWait = evictableBytes;
+        } else if (evictableBytes <= evictableBytesAtWait / 2) {
+            evictableBytesAtWait = evictableBytes;
+            ticksLeftForEviction = EVICTION_TICKS;
+        }
         return ticksLeftForEviction > 0
                 && journal.replica().committedEnd() == 0
                 && !journal.replicaSet().isShortOfCopies()
-                && Tiers.evictableBytes(goal) > 0;
+                && evictableBytes > 0;
     }
 
     private void aimAt(JournalState goal) {
