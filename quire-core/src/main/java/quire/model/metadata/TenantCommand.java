@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import quire.model.codec.Since;
@@ -14,6 +15,12 @@ public sealed interface TenantCommand extends AdminCommand {
         /** It adopts any topics that bear its name. */
         public Create(Tenant tenant, long salt) {
             this(tenant, salt, false);
+        }
+
+        /** For the audit log: only what the operator chose. */
+        @Override
+        public String toString() {
+            return "Create[tenant=" + tenant.name() + ", logins=" + tenant.logins() + ", quotas=" + new TreeMap<>(tenant.quotas()) + "]";
         }
     }
 

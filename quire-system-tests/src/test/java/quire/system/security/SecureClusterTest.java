@@ -269,6 +269,7 @@ class SecureClusterTest {
                 .contains("who=\"shop\" from=\"127.0.0.1\" action=\"CreateTopics shop.small\" outcome=\"done\"")
                 .contains("who=\"shop\" from=\"127.0.0.1\" action=\"log in\" outcome=\"done\"")
                 .contains("action=\"CreateTopics shop.more\" outcome=\"{POLICY_VIOLATION=1}\"")
+                .contains("action=\"Create[tenant=shop, logins=[shop], quotas={")
                 .contains("who=\"operator\" from=\"127.0.0.1\" action=\"Revoke[login=shop]\" outcome=\"done\"")
                 .doesNotContain(
                         made[1],
