@@ -30,7 +30,9 @@ class LauncherTest {
         write("bin/java", "#!/bin/sh\nprintf '%s\\n' \"$@\"\n");
         write("bin/nproc", "#!/bin/sh\necho \"${OMP_NUM_THREADS:-16}\"\n");
         // It reads this folder's proc and sys.
-        write("bin/count-cores", Files.readString(Path.of("src/main/dist/bin/count-cores")).replace("$1/", home + "/"));
+        write(
+                "bin/count-cores",
+                Files.readString(Path.of("src/main/dist/bin/count-cores")).replace("$1/", home + "/"));
     }
 
     private void write(String name, String text) throws IOException {
@@ -43,12 +45,23 @@ class LauncherTest {
         var builder = new ProcessBuilder("bash", home + "/bin/quire", "node", "--id=1").redirectErrorStream(true);
         builder.environment().clear();
         builder.environment().putAll(variables);
-        builder.environment().putAll(Map.of("JAVA_HOME", home.toString(), "PATH", home + "/bin:" + System.getenv("PATH")));
+        builder.environment()
+                .putAll(Map.of("JAVA_HOME", home.toString(), "PATH", home + "/bin:" + System.getenv("PATH")));
         return List.of(new String(builder.start().getInputStream().readAllBytes(), UTF_8).split("\n"));
     }
 
     @ParameterizedTest
-    @CsvSource({"1.5, true", ".3, true", "2.00, true", "' 2\r', true", "1500m, true", "2.05, false", "2001m, false", "08, false", "'', false"})
+    @CsvSource({
+        "1.5, true",
+        ".3, true",
+        "2.00, true",
+        "' 2\r', true",
+        "1500m, true",
+        "2.05, false",
+        "2001m, false",
+        "08, false",
+        "'', false"
+    })
     void aShareOfTheCoresIsRoundedUp(String cores, boolean isSmall) throws IOException {
         List<String> words = launch(Map.of("QUIRE_CORES", cores));
 
@@ -59,7 +72,10 @@ class LauncherTest {
     @ParameterizedTest
     @ValueSource(strings = {"two", "0", "-1", "1,5", "."})
     void anyOtherValueIsRefusedByName(String cores) throws IOException {
-        assertThat(launch(Map.of("QUIRE_CORES", cores))).singleElement().asString().contains("QUIRE_CORES must be", cores);
+        assertThat(launch(Map.of("QUIRE_CORES", cores)))
+                .singleElement()
+                .asString()
+                .contains("QUIRE_CORES must be", cores);
     }
 
     @ParameterizedTest
@@ -74,7 +90,8 @@ class LauncherTest {
     void onlyAFlagsNameReplacesADefault() throws IOException {
         assertThat(launch(Map.of("JAVA_OPTS", "-XX:HeapDumpPath=/PROGRAMS/UseZGC -XX:+UseDynamicNumberOfGCThreads")))
                 .contains("-Xmx1g", "-XX:+UseG1GC", "-XX:ParallelGCThreads=4");
-        assertThat(launch(Map.of("JAVA_TOOL_OPTIONS", "-XX:MaxRAMPercentage=50"))).doesNotContain("-Xmx1g");
+        assertThat(launch(Map.of("JAVA_TOOL_OPTIONS", "-XX:MaxRAMPercentage=50")))
+                .doesNotContain("-Xmx1g");
     }
 
     @Test
@@ -91,7 +108,8 @@ class LauncherTest {
         "'3:cpu,cpuacct:/docker/unseen', cpu/cpu.cfs_quota_us, 50000, true",
         "3:cpu:/, cpu/cpu.cfs_quota_us, -1, false"
     })
-    void aQuotaOfTwoCoresMakesASmallMachine(String group, String file, String limit, boolean isSmall) throws IOException {
+    void aQuotaOfTwoCoresMakesASmallMachine(String group, String file, String limit, boolean isSmall)
+            throws IOException {
         write("proc/self/cgroup", "4:cpuset:/other\n" + group + "\n");
         write("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
         write("sys/fs/cgroup/" + file, limit + "\n");

@@ -60,7 +60,8 @@ final class AwsProfiles {
         Map<String, Profile> profiles = new LinkedHashMap<>();
         Profile current = null;
         for (int line = 1; line <= file.lines().size(); line++) {
-            String text = COMMENT.matcher(file.lines().get(line - 1)).replaceFirst("").strip();
+            String text =
+                    COMMENT.matcher(file.lines().get(line - 1)).replaceFirst("").strip();
             file.requireVisible(line, text);
             Matcher heading = HEADING.matcher(text);
             Matcher property = PROPERTY.matcher(text);
@@ -71,7 +72,9 @@ final class AwsProfiles {
             } else if (!text.isEmpty()) {
                 throw file.error(
                         line,
-                        current == null ? "the file must begin with a heading, such as [default]" : "write NAME = VALUE, on one line");
+                        current == null
+                                ? "the file must begin with a heading, such as [default]"
+                                : "write NAME = VALUE, on one line");
             }
         }
         return profiles;

@@ -50,7 +50,12 @@ public final class CredentialsFile implements AwsCredentialsProvider {
         } catch (InputException e) {
             String cause = Objects.toString(e.getMessage());
             if (!trouble.equals(cause)) {
-                LOG.warn("{}: {}", keys == null ? "The bucket can't be used until it has keys" : "The bucket's earlier keys stay in use", cause);
+                LOG.warn(
+                        "{}: {}",
+                        keys == null
+                                ? "The bucket can't be used until it has keys"
+                                : "The bucket's earlier keys stay in use",
+                        cause);
             }
             trouble = cause;
         }

@@ -207,7 +207,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
-        return call("list the versions of " + startingWith, () -> new S3Versions(client, address).hidden(startingWith, after));
+        return call(
+                "list the versions of " + startingWith,
+                () -> new S3Versions(client, address).hidden(startingWith, after));
     }
 
     @Override

@@ -35,7 +35,8 @@ final class S3Deletions {
         }
     }
 
-    private record Outcome(String key, boolean isMarker, @Nullable BucketException refusal) {}
+    private record Outcome(
+            String key, boolean isMarker, @Nullable BucketException refusal) {}
 
     private final S3Client client;
     private final BucketAddress address;
@@ -47,7 +48,8 @@ final class S3Deletions {
     }
 
     void erase(List<String> keys) {
-        Set<String> marked = delete(keys.stream().map(key -> new Target(key, null)).toList());
+        Set<String> marked =
+                delete(keys.stream().map(key -> new Target(key, null)).toList());
         List<Version> versions = versionsOf(keys, marked);
         deleteVersions(versions, version -> !version.isMarker());
         // Last, or an object of which a version is refused would come back.
@@ -66,7 +68,11 @@ final class S3Deletions {
             versions.forEach(version -> unlisted.remove(version.key()));
             unlisted.forEach(key -> refusals.putIfAbsent(
                     key,
-                    S3Errors.failure(Reason.UNAVAILABLE, address, "erase " + key, "it has versions that the server doesn't list")));
+                    S3Errors.failure(
+                            Reason.UNAVAILABLE,
+                            address,
+                            "erase " + key,
+                            "it has versions that the server doesn't list")));
             return versions;
         } catch (S3Exception e) {
             marked.forEach(key -> refusals.putIfAbsent(key, S3Errors.of(address, "list the versions of " + key, e)));
@@ -79,7 +85,8 @@ final class S3Deletions {
                 .filter(isWanted.and(version -> !refusals.containsKey(version.key())))
                 .map(version -> new Target(version.key(), version.id()))
                 .toList();
-        for (List<Target> some : targets.stream().gather(Gatherers.windowFixed(Bucket.MAX_KEYS)).toList()) {
+        for (List<Target> some :
+                targets.stream().gather(Gatherers.windowFixed(Bucket.MAX_KEYS)).toList()) {
             try {
                 var _ = delete(some);
             } catch (S3Exception e) {
@@ -97,7 +104,9 @@ final class S3Deletions {
             if (!S3Errors.isUnknownCall(e)) {
                 throw e;
             }
-            outcomes = targets.stream().gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::deleteAlone)).toList();
+            outcomes = targets.stream()
+                    .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::deleteAlone))
+                    .toList();
         }
         Set<String> marked = new HashSet<>();
         for (Outcome outcome : outcomes) {
@@ -122,11 +131,15 @@ final class S3Deletions {
         return Stream.concat(
                         response.deleted().stream()
                                 .map(each -> new Outcome(
-                                        address.withoutPrefix(each.key()), Boolean.TRUE.equals(each.deleteMarker()), null)),
+                                        address.withoutPrefix(each.key()),
+                                        Boolean.TRUE.equals(each.deleteMarker()),
+                                        null)),
                         response.errors().stream().map(error -> {
                             var target = new Target(address.withoutPrefix(error.key()), error.versionId());
                             return new Outcome(
-                                    target.key, false, S3Errors.of(address, target.action(), 0, error.code(), error.message()));
+                                    target.key,
+                                    false,
+                                    S3Errors.of(address, target.action(), 0, error.code(), error.message()));
                         }))
                 .toList();
     }

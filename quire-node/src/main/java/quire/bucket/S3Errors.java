@@ -1,7 +1,7 @@
 package quire.bucket;
 
-import java.util.Set;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
@@ -34,7 +34,8 @@ final class S3Errors {
         String said = code == null ? " (HTTP " + status + ")" : " (" + code + ": " + message + ")";
         return switch (Objects.toString(code, "")) {
             // Only the server's own word shows that an object is gone. A proxy's bare 404 doesn't.
-            case "NoSuchKey", "NoSuchVersion" -> failure(Reason.NO_SUCH_OBJECT, address, what, "there is no such object");
+            case "NoSuchKey", "NoSuchVersion" ->
+                failure(Reason.NO_SUCH_OBJECT, address, what, "there is no such object");
             case "NoSuchBucket", "InvalidBucketName" ->
                 failure(Reason.MISCONFIGURED, address, what, "there is no such bucket" + said);
             case "PermanentRedirect", "AuthorizationHeaderMalformed" ->

@@ -33,10 +33,17 @@ record S3Versions(S3Client client, BucketAddress address) {
     HiddenPage hidden(String startingWith, String after) {
         try {
             Page page = page(startingWith, after.isEmpty() ? null : address.prefix() + after, null);
-            Set<String> current = page.versions.stream().filter(Version::isCurrent).map(Version::key).collect(Collectors.toSet());
+            Set<String> current = page.versions.stream()
+                    .filter(Version::isCurrent)
+                    .map(Version::key)
+                    .collect(Collectors.toSet());
             // A key's latest version is listed first, so the next page can leave out the rest of the last key's.
             return new HiddenPage(
-                    page.versions.stream().map(Version::key).filter(key -> !current.contains(key)).distinct().toList(),
+                    page.versions.stream()
+                            .map(Version::key)
+                            .filter(key -> !current.contains(key))
+                            .distinct()
+                            .toList(),
                     page.hasMore() && page.last.compareTo(after) > 0 ? page.last : "");
         } catch (S3Exception e) {
             if (e.statusCode() == FORBIDDEN || S3Errors.isUnknownCall(e)) {
@@ -60,7 +67,9 @@ record S3Versions(S3Client client, BucketAddress address) {
         List<Version> found = new ArrayList<>();
         Page page = pageFrom(common, wanted.first());
         while (true) {
-            page.versions.stream().filter(version -> wanted.contains(version.key)).forEach(found::add);
+            page.versions.stream()
+                    .filter(version -> wanted.contains(version.key))
+                    .forEach(found::add);
             String next = wanted.ceiling(page.last);
             if (next == null || !page.hasMore() || (found.isEmpty() && !areExpected)) {
                 return found;
@@ -77,7 +86,8 @@ record S3Versions(S3Client client, BucketAddress address) {
     }
 
     private Page pageFrom(String startingWith, String key) {
-        return page(startingWith, justBefore(key).equals(startingWith) ? null : address.prefix() + justBefore(key), null);
+        return page(
+                startingWith, justBefore(key).equals(startingWith) ? null : address.prefix() + justBefore(key), null);
     }
 
     private Page page(String startingWith, @Nullable String keyMarker, @Nullable String versionMarker) {
@@ -89,9 +99,13 @@ record S3Versions(S3Client client, BucketAddress address) {
         List<Version> versions = Stream.concat(
                         response.versions().stream()
                                 .map(each -> new Version(
-                                        address.withoutPrefix(each.key()), each.versionId(), false, Boolean.TRUE.equals(each.isLatest()))),
+                                        address.withoutPrefix(each.key()),
+                                        each.versionId(),
+                                        false,
+                                        Boolean.TRUE.equals(each.isLatest()))),
                         response.deleteMarkers().stream()
-                                .map(each -> new Version(address.withoutPrefix(each.key()), each.versionId(), true, false)))
+                                .map(each ->
+                                        new Version(address.withoutPrefix(each.key()), each.versionId(), true, false)))
                 .sorted(Comparator.comparing(Version::key))
                 .toList();
         if (!versions.isEmpty()) {

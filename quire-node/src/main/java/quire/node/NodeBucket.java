@@ -1,9 +1,9 @@
 package quire.node;
 
-import java.io.UncheckedIOException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

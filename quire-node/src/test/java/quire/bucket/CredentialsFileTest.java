@@ -1,11 +1,11 @@
 package quire.bucket;
 
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,7 +51,8 @@ class CredentialsFileTest {
                 .hasMessageContaining("has no aws_access_key_id");
         assertThatThrownBy(open("[a]\n[b]\n")::resolveCredentials).hasMessageContaining("[default]");
         Path wide = Files.writeString(folder.resolve("wide"), CLEAN, UTF_16);
-        assertThatThrownBy(new CredentialsFile(wide, Duration.ZERO)::resolveCredentials).hasMessageContaining("UTF-8");
+        assertThatThrownBy(new CredentialsFile(wide, Duration.ZERO)::resolveCredentials)
+                .hasMessageContaining("UTF-8");
     }
 
     @ParameterizedTest

@@ -1,8 +1,5 @@
 package quire.bucket;
 
-import quire.feature.tiering.bucket.HiddenKeys;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -32,6 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.tiering.bucket.HiddenKeys;
 import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
@@ -263,7 +263,8 @@ class S3BucketTest {
     @Test
     void aThousandKeysTakeAFewRequestsHoweverManyLieBetweenThem() throws IOException {
         var store = new VersionedStore(true, 1000);
-        List<String> keys = IntStream.range(0, 20_000).mapToObj("f/%05d"::formatted).toList();
+        List<String> keys =
+                IntStream.range(0, 20_000).mapToObj("f/%05d"::formatted).toList();
         keys.forEach(key -> store.add("p/" + key));
         List<String> doomed = new ArrayList<>(keys.subList(3000, 3998));
         doomed.addAll(List.of("f/00007", "f/19990"));
@@ -279,9 +280,11 @@ class S3BucketTest {
         var random = new SplittableRandom(1);
         for (int round = 0; round < 10; round++) {
             var store = new VersionedStore(true, 1 + random.nextInt(6));
-            List<String> keys = IntStream.range(0, 30).mapToObj("f/%02d"::formatted).toList();
+            List<String> keys =
+                    IntStream.range(0, 30).mapToObj("f/%02d"::formatted).toList();
             keys.forEach(key -> IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> store.add("p/" + key)));
-            List<String> doomed = keys.stream().filter(_ -> random.nextInt(4) == 0).toList();
+            List<String> doomed =
+                    keys.stream().filter(_ -> random.nextInt(4) == 0).toList();
             Bucket bucket = openMock(store);
             store.mayDeleteVersions = false;
             assertRefuses(bucket, doomed, "delete a version of");
@@ -297,7 +300,8 @@ class S3BucketTest {
 
             assertThat(hidden).isEqualTo(doomed);
             assertThat(store.keys().stream().map(key -> key.substring(2)).distinct())
-                    .containsExactlyElementsOf(keys.stream().filter(key -> !doomed.contains(key)).toList());
+                    .containsExactlyElementsOf(
+                            keys.stream().filter(key -> !doomed.contains(key)).toList());
         }
     }
 
@@ -319,7 +323,8 @@ class S3BucketTest {
                 .cause()
                 .hasMessageContaining(words)
                 .isInstanceOfSatisfying(
-                        BucketException.class, e -> assertThat(e.refusedKeys()).containsExactlyInAnyOrderElementsOf(keys));
+                        BucketException.class,
+                        e -> assertThat(e.refusedKeys()).containsExactlyInAnyOrderElementsOf(keys));
     }
 
     private Bucket openMock(VersionedStore store) throws IOException {

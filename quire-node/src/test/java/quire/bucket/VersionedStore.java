@@ -57,7 +57,10 @@ final class VersionedStore implements HttpHandler {
             S3BucketTest.reply(
                     exchange,
                     200,
-                    OBJECT.matcher(body).results().map(this::delete).collect(Collectors.joining("", "<DeleteResult>", "</DeleteResult>")));
+                    OBJECT.matcher(body)
+                            .results()
+                            .map(this::delete)
+                            .collect(Collectors.joining("", "<DeleteResult>", "</DeleteResult>")));
         } else {
             Map<String, String> query = PARAMETER
                     .matcher(exchange.getRequestURI().getQuery())
@@ -89,7 +92,8 @@ final class VersionedStore implements HttpHandler {
                 .filter(version -> version.key.startsWith(query.getOrDefault("prefix", "")))
                 .limit(pageSize)
                 .toList();
-        var xml = new StringBuilder("<ListVersionsResult><IsTruncated>%s</IsTruncated>".formatted(page.size() == pageSize));
+        var xml = new StringBuilder(
+                "<ListVersionsResult><IsTruncated>%s</IsTruncated>".formatted(page.size() == pageSize));
         if (page.size() == pageSize) {
             xml.append("<NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%d</NextVersionIdMarker>"
                     .formatted(page.getLast().key, page.getLast().id));

@@ -22,7 +22,8 @@ class HiddenVersionsTest {
     private static final int SWEEP_PERIODS = 90;
 
     private final SimulatedCluster cluster = SimulatedCluster.withNodes(3)
-            .bucket(new BucketSettings(12 * PERIOD_MILLIS, PERIOD_MILLIS, 4 << 10, 4 << 10, 1 << 20, 144 * PERIOD_MILLIS))
+            .bucket(new BucketSettings(
+                    12 * PERIOD_MILLIS, PERIOD_MILLIS, 4 << 10, 4 << 10, 1 << 20, 144 * PERIOD_MILLIS))
             .start();
     private final SimulatedBucket bucket = cluster.bucket();
     private final SimulatedPartition orders = cluster.createPartition("shop.orders");
@@ -40,7 +41,8 @@ class HiddenVersionsTest {
 
     @Test
     void whatARefusalLeftIsErasedThoughEveryNodeHasForgottenIt() {
-        SimulatedPartition table = cluster.createTopic("bank.table", 1, Map.of("cleanup.policy", "compact")).getFirst();
+        SimulatedPartition table = cluster.createTopic("bank.table", 1, Map.of("cleanup.policy", "compact"))
+                .getFirst();
         orders.produce("a secret").awaitAcknowledged();
         table.produce("key=a secret").awaitAcknowledged();
         run(cluster, 3);
@@ -48,7 +50,9 @@ class HiddenVersionsTest {
         cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
         cluster.administer(new AdminCommand.DeleteTopic(table.topic().number()));
         run(cluster, 288);
-        assertThat(cluster.bucketWatch().objectsHolding("a secret")).hasSize(2).isSubsetOf(bucket.hidden().keySet());
+        assertThat(cluster.bucketWatch().objectsHolding("a secret"))
+                .hasSize(2)
+                .isSubsetOf(bucket.hidden().keySet());
         assertThat(bucket.hidden().keySet()).anyMatch(key -> key.contains("/catalog/"));
 
         restartInTurn();
@@ -56,7 +60,9 @@ class HiddenVersionsTest {
         run(cluster, SWEEP_PERIODS);
 
         assertThat(bucket.hidden().keySet()).isEmpty();
-        assertThat(cluster.nodes()).allSatisfy(node -> assertThat(node.broker().status().warnings()).isEmpty());
+        assertThat(cluster.nodes())
+                .allSatisfy(
+                        node -> assertThat(node.broker().status().warnings()).isEmpty());
     }
 
     @Test
@@ -66,7 +72,8 @@ class HiddenVersionsTest {
         restartInTurn();
 
         assertThat(cluster.nodes())
-                .allSatisfy(node -> assertThat(node.broker().status().warnings()).anyMatch(line -> line.contains("can't erase")));
+                .allSatisfy(node ->
+                        assertThat(node.broker().status().warnings()).anyMatch(line -> line.contains("can't erase")));
     }
 
     @Test
@@ -104,7 +111,8 @@ class HiddenVersionsTest {
         orders.produce("an order").awaitAcknowledged();
         run(cluster, 5);
         Remains remains = Remains.of(cluster);
-        SimulatedCluster restored = remains.restore(-1, OptionalLong.empty(), UnaryOperator.identity()).cluster();
+        SimulatedCluster restored = remains.restore(-1, OptionalLong.empty(), UnaryOperator.identity())
+                .cluster();
         Set<String> hidden = Set.of(
                 remains.prefix() + new ObjectName(remains.clusterId(), orders.journal(), 9, 9, 9).key(),
                 remains.prefix() + new ObjectName(remains.clusterId(), 999, 9, 9, 9).key(),

@@ -111,7 +111,9 @@ final class TieringWorkload implements Workload {
             double share = random.chance(0.3) ? 1 : random.between(20, 700) / 1000.0;
             world.note(() -> "FAULT the bucket has " + fault + " in a share of " + share);
             cluster.bucket().inject(fault, share);
-            cluster.bucket().refuseVersions(fault == SimulatedBucket.Fault.DENIED || fault == SimulatedBucket.Fault.KEY_UNLISTED);
+            cluster.bucket()
+                    .refuseVersions(
+                            fault == SimulatedBucket.Fault.DENIED || fault == SimulatedBucket.Fault.KEY_UNLISTED);
         }
     }
 

@@ -1,8 +1,8 @@
 package quire.model.metadata;
 
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import quire.model.codec.Since;
 
 /** The {@link AdminCommand}s about tenants. */
@@ -20,7 +20,8 @@ public sealed interface TenantCommand extends AdminCommand {
         /** For the audit log: only what the operator chose. */
         @Override
         public String toString() {
-            return "Create[tenant=" + tenant.name() + ", logins=" + tenant.logins() + ", quotas=" + new TreeMap<>(tenant.quotas()) + "]";
+            return "Create[tenant=" + tenant.name() + ", logins=" + tenant.logins() + ", quotas="
+                    + new TreeMap<>(tenant.quotas()) + "]";
         }
     }
 

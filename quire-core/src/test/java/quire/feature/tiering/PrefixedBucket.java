@@ -1,11 +1,11 @@
 package quire.feature.tiering;
 
-import quire.feature.tiering.bucket.Failures;
-import quire.spi.BucketException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quire.feature.tiering.bucket.Failures;
 import quire.spi.Bucket;
+import quire.spi.BucketException;
 
 /** The part of a {@link SimulatedBucket} that lies under a prefix. */
 record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {
@@ -32,7 +32,8 @@ record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {
     public CompletableFuture<HiddenPage> listHidden(String startingWith, String after) {
         return store.listHidden(prefix + startingWith, prefix + after)
                 .thenApply(page -> new HiddenPage(
-                        withoutPrefix(page.keys()), page.last().isEmpty() ? "" : page.last().substring(prefix.length())));
+                        withoutPrefix(page.keys()),
+                        page.last().isEmpty() ? "" : page.last().substring(prefix.length())));
     }
 
     private List<String> withoutPrefix(List<String> keys) {
@@ -44,7 +45,10 @@ record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {
         return store.delete(keys.stream().map(key -> prefix + key).toList())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Failures.cause(failure) instanceof BucketException refusal
-                                ? new BucketException(refusal.reason(), Failures.describe(refusal), withoutPrefix(refusal.refusedKeys()))
+                                ? new BucketException(
+                                        refusal.reason(),
+                                        Failures.describe(refusal),
+                                        withoutPrefix(refusal.refusedKeys()))
                                 : failure));
     }
 

@@ -237,7 +237,8 @@ public final class SimulatedBucket implements Bucket {
         return call(() -> {
             keys.forEach(beforeDeleting);
             keys.stream().filter(undeletable.negate()).forEach(this::hide);
-            List<String> left = keys.stream().filter(undeletable.or(_ -> refusesVersions)).toList();
+            List<String> left =
+                    keys.stream().filter(undeletable.or(_ -> refusesVersions)).toList();
             keys.stream().filter(key -> !left.contains(key)).forEach(hidden::remove);
             if (!left.isEmpty()) {
                 throw new BucketException(Reason.DENIED, "protected", left);

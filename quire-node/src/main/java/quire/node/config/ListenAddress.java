@@ -37,7 +37,10 @@ record ListenAddress(Function<String, Reach> resolver) {
         if (isLoopback && !isNameOfAMachineAmong(host, others)) {
             return host;
         }
-        require(mayOpen, host + " is a loopback address on this machine, but the other controllers must reach it over the network");
+        require(
+                mayOpen,
+                host
+                        + " is a loopback address on this machine, but the other controllers must reach it over the network");
         return EVERYWHERE;
     }
 

@@ -25,7 +25,12 @@ import quire.model.metadata.Address;
  * @param bindHost where all four ports listen. If empty, it is chosen here, once, since look-ups can differ from one to the next.
  */
 public record NodeConfig(
-        int id, Path data, Address address, SortedMap<Integer, Address> controllers, Settings settings, String bindHost) {
+        int id,
+        Path data,
+        Address address,
+        SortedMap<Integer, Address> controllers,
+        Settings settings,
+        String bindHost) {
     private static final Pattern CONTROLLER = Pattern.compile("(\\d{1,9})@(.+)");
 
     public NodeConfig {

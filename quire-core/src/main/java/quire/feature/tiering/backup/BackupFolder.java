@@ -1,6 +1,5 @@
 package quire.feature.tiering.backup;
 
-import quire.feature.tiering.bucket.HiddenKeys;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
+import quire.feature.tiering.bucket.HiddenKeys;
 import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;

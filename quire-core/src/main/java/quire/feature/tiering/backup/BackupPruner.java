@@ -1,7 +1,5 @@
 package quire.feature.tiering.backup;
 
-import java.util.function.Function;
-import quire.feature.tiering.bucket.HiddenKeys;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.List;
@@ -9,10 +7,12 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.HiddenKeys;
 import quire.feature.tiering.object.ObjectName;
 import quire.spi.Bucket;
 import quire.spi.ControlLog;
@@ -75,7 +75,8 @@ final class BackupPruner {
                         () -> {
                             needless.forEach(known::remove);
                             oldestKept = old.getFirst();
-                            sweepAtMillis = journal.nowMillis() + BackupTimes.of(bucket.settings()).sweepMillis();
+                            sweepAtMillis = journal.nowMillis()
+                                    + BackupTimes.of(bucket.settings()).sweepMillis();
                         },
                         node.engine());
     }
@@ -85,13 +86,13 @@ final class BackupPruner {
         Set<ObjectName> needed = oldest.copies().stream().map(CopyObject::name).collect(Collectors.toSet());
         String copies = ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
         Function<List<String>, CompletableFuture<Void>> deleteNeedless = keys -> bucket.deleteWhatCanBe(keys.stream()
-                        .flatMap(key -> ObjectName.parse(key).stream())
-                        .filter(copy -> copy.epoch() < name.epoch()
-                                || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
-                        .filter(copy -> !needed.contains(copy) && !inUse.contains(copy))
-                        .limit(Bucket.MAX_KEYS)
-                        .map(ObjectName::key)
-                        .toList());
+                .flatMap(key -> ObjectName.parse(key).stream())
+                .filter(copy -> copy.epoch() < name.epoch()
+                        || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
+                .filter(copy -> !needed.contains(copy) && !inUse.contains(copy))
+                .limit(Bucket.MAX_KEYS)
+                .map(ObjectName::key)
+                .toList());
         return BackupFolder.listAll(bucket.bucket(), copies)
                 .thenApply(listed -> listed.stream().map(Bucket.Listed::key).toList())
                 .thenCompose(deleteNeedless)

@@ -57,8 +57,7 @@ final class CatalogBackups {
         }
         if (clock.getAsLong() >= pruneAtMillis) {
             pruneAtMillis = clock.getAsLong() + times.pruneMillis();
-            rhythm.run(
-                    () -> findLoss().thenCompose(_ -> whenCurrent(this::prune)));
+            rhythm.run(() -> findLoss().thenCompose(_ -> whenCurrent(this::prune)));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
             rhythm.run(() -> whenCurrent(() -> saveOnceMarked(askedAtMillis)));

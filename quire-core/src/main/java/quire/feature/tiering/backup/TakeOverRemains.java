@@ -30,20 +30,24 @@ final class TakeOverRemains {
     }
 
     private static CompletableFuture<Void> erase(Bucket bucket, long clusterId, int journals) {
-        Predicate<String> isOwnerless =
-                key -> ObjectName.parse(key).filter(name -> name.owningJournal() >= journals).isPresent();
+        Predicate<String> isOwnerless = key -> ObjectName.parse(key)
+                .filter(name -> name.owningJournal() >= journals)
+                .isPresent();
         return HiddenKeys.sweep(bucket, BackupFolder.ofCluster(clusterId), bucket::delete)
                 .thenCompose(_ -> HiddenKeys.sweep(
                         bucket,
                         PrefixOwner.nameOf(clusterId) + "/",
                         last -> isOwnerless.test(last) ? last : endOfFolder(last),
                         keys -> {
-                            List<String> doomed = keys.stream().filter(isOwnerless).toList();
+                            List<String> doomed =
+                                    keys.stream().filter(isOwnerless).toList();
                             return doomed.isEmpty() ? completedFuture(null) : bucket.delete(doomed);
                         }));
     }
 
     private static String endOfFolder(String key) {
-        return ObjectName.parse(key).map(name -> ObjectName.folder(name.clusterId(), name.journal()) + "~").orElse(key);
+        return ObjectName.parse(key)
+                .map(name -> ObjectName.folder(name.clusterId(), name.journal()) + "~")
+                .orElse(key);
     }
 }

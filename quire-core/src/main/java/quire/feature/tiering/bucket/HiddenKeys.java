@@ -45,7 +45,8 @@ public final class HiddenKeys {
             UnaryOperator<String> skip,
             Function<List<String>, CompletableFuture<Void>> eraseNeedless) {
         return bucket.listHidden(folder, after).thenCompose(page -> {
-            CompletableFuture<Void> erased = page.keys().isEmpty() ? completedFuture(null) : eraseNeedless.apply(page.keys());
+            CompletableFuture<Void> erased =
+                    page.keys().isEmpty() ? completedFuture(null) : eraseNeedless.apply(page.keys());
             return page.last().isEmpty()
                     ? erased
                     : erased.thenCompose(_ -> sweepAfter(skip.apply(page.last()), bucket, folder, skip, eraseNeedless));

@@ -48,7 +48,8 @@ final class RefusedDeletions {
 
     private synchronized void retryBeside(Bucket bucket, String tried) {
         String folder = tried.substring(0, tried.indexOf('/') + 1);
-        List<String> others = keys.keySet().stream().filter(key -> key.startsWith(folder)).toList();
+        List<String> others =
+                keys.keySet().stream().filter(key -> key.startsWith(folder)).toList();
         if (!keys.containsKey(tried) && !others.isEmpty()) {
             var _ = delete(bucket, others);
         }

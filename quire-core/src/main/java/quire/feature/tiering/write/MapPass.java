@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.feature.tiering.bucket.HiddenKeys;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import quire.feature.tiering.bucket.Failures;
+import quire.feature.tiering.bucket.HiddenKeys;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.PassMarks;
@@ -76,7 +76,8 @@ final class MapPass {
                             count(extent, classes);
                         })
                         .thenRun(gaps::requireNone))
-                .thenCompose(_ -> isThorough ? compareWithListing().thenCompose(_ -> eraseHidden()) : completedFuture(null))
+                .thenCompose(
+                        _ -> isThorough ? compareWithListing().thenCompose(_ -> eraseHidden()) : completedFuture(null))
                 .thenComposeAsync(_ -> rewrite(plan()), term.bucket.worker())
                 .thenComposeAsync(_ -> commit(), term.bucket.worker())
                 .thenApply(_ -> new Result(marks, isCutShort));
@@ -132,7 +133,12 @@ final class MapPass {
                 .thenComposeAsync(
                         isCurrent -> {
                             term.requireLeading();
-                            if (!isCurrent || term.service.node.cluster().acceptedLosses().holdsDeletions()) {
+                            if (!isCurrent
+                                    || term.service
+                                            .node
+                                            .cluster()
+                                            .acceptedLosses()
+                                            .holdsDeletions()) {
                                 return completedFuture(null);
                             }
                             return term.bucket.deleteWhatCanBe(hidden.stream()
