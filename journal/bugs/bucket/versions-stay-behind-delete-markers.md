@@ -29,7 +29,8 @@ A plain listing was meant to find forgotten keys, but it doesn't show a key behi
 | Ask GetBucketVersioning | It takes a third right, also of buckets that never had versions |
 | Retire hidden objects, like other orphans | They would wait twelve more hours for backups that can't read them |
 
-**A wrong guess.** Deleting a key that doesn't exist looked like a free test for versioning. MinIO adds no marker then, so the trial writes its key first.
+**Wrong guesses.** Each sweep first had a controller confirm the metadata, and the simulator found idle clusters that never fell silent. `DeletionGuard` asks only once there is something to delete.
+Deleting a key that doesn't exist looked like a free test for versioning. MinIO adds no marker then, so the trial writes its key first.
 
 **What stays.** A store that keeps versions, reports no markers and refuses to list versions can't be told from one that has none.
 

@@ -94,6 +94,17 @@ class HiddenVersionsTest {
     }
 
     @Test
+    void sweepsThatFindNothingAskNoController() {
+        orders.produce("an order").awaitAcknowledged();
+        run(cluster, 288);
+        long decisions = cluster.decisions();
+
+        run(cluster, SWEEP_PERIODS);
+
+        assertThat(cluster.decisions()).isEqualTo(decisions);
+    }
+
+    @Test
     void theVersionsOfLiveObjectsThatSomebodyElseDeletedStay() {
         orders.produce("an order").awaitAcknowledged();
         run(cluster, 40);

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.DeletionGuard;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.bucket.HiddenKeys;
 import quire.model.WatchedFuture;
@@ -132,14 +133,16 @@ public final class BackupFolder {
     }
 
     /** Erases the versions that the bucket still keeps of this cluster's backups from before that one. */
-    CompletableFuture<Void> eraseHiddenBefore(BackupName oldestKept) {
+    CompletableFuture<Void> eraseHiddenBefore(BackupName oldestKept, DeletionGuard guard) {
         return HiddenKeys.sweep(
                 bucket,
                 folder,
-                keys -> delete(keys.stream()
-                        .flatMap(key -> BackupName.parse(key.substring(folder.length()), 0).stream())
-                        .filter(name -> BackupName.NEWEST_FIRST.compare(name, oldestKept) > 0)
-                        .toList()));
+                keys -> guard.delete(
+                        keys.stream()
+                                .flatMap(key -> BackupName.parse(key.substring(folder.length()), 0).stream())
+                                .filter(name -> BackupName.NEWEST_FIRST.compare(name, oldestKept) > 0)
+                                .toList(),
+                        this::delete));
     }
 
     /** Of this cluster's own, as many as one request takes. */

@@ -7,11 +7,12 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.Manifest.CopyObject;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.DeletionGuard;
 import quire.feature.tiering.bucket.HiddenKeys;
 import quire.feature.tiering.object.ObjectName;
 import quire.spi.Bucket;
@@ -50,52 +51,67 @@ final class BackupPruner {
     CompletableFuture<Void> prune(ControlLog log, Set<ObjectName> inUse) {
         List<BackupName> old = BackupFolder.madeBy(
                 known, journal.nowMillis() - bucket.settings().backupMillis());
-        if (old.isEmpty() || (old.getFirst().equals(oldestKept) && journal.nowMillis() < sweepAtMillis)) {
+        if (old.isEmpty()) {
             return completedFuture(null);
         }
-        // A deposed leader, or one that hasn't heard of an accepted loss, must delete nothing.
-        return node.barrier()
-                .sync()
-                .thenCombine(log.confirm(), Boolean::logicalAnd)
-                .thenComposeAsync(
-                        isCurrent ->
-                                isCurrent && !node.cluster().acceptedLosses().holdsDeletions()
-                                        ? deleteAllButFirst(old, inUse)
-                                        : completedFuture(null),
-                        node.engine());
+        BackupName kept = old.getFirst();
+        var guard = new DeletionGuard(node, log::confirm);
+        if (!kept.equals(oldestKept)) {
+            return guard.ifAllowed(() -> deleteAllButFirst(old, inUse, guard));
+        }
+        return journal.nowMillis() < sweepAtMillis
+                ? completedFuture(null)
+                : folder.read(kept, Manifest::read)
+                        .thenCompose(oldest -> sweep(kept, needlessCopies(kept, oldest, inUse), guard));
     }
 
-    private CompletableFuture<Void> deleteAllButFirst(List<BackupName> old, Set<ObjectName> inUse) {
+    private CompletableFuture<Void> deleteAllButFirst(
+            List<BackupName> old, Set<ObjectName> inUse, DeletionGuard guard) {
+        BackupName kept = old.getFirst();
         List<BackupName> needless = old.subList(Math.max(1, old.size() - Bucket.MAX_KEYS), old.size());
-        return folder.read(old.getFirst(), Manifest::read)
-                .thenCompose(
-                        oldest -> folder.delete(needless).thenCompose(_ -> deleteCopies(old.getFirst(), oldest, inUse)))
-                .thenCompose(_ -> folder.eraseHiddenBefore(old.getFirst()))
+        return folder.read(kept, Manifest::read)
+                .thenApply(oldest -> needlessCopies(kept, oldest, inUse))
+                .thenCompose(copies -> folder.delete(needless)
+                        .thenCompose(_ -> BackupFolder.listAll(bucket.bucket(), folderOfCopies()))
+                        .thenApply(listed ->
+                                listed.stream().map(Bucket.Listed::key).toList())
+                        .thenCompose(keys -> bucket.deleteWhatCanBe(copies.apply(keys)))
+                        .thenCompose(_ -> sweep(kept, copies, guard)))
                 .thenRunAsync(
                         () -> {
                             needless.forEach(known::remove);
-                            oldestKept = old.getFirst();
-                            sweepAtMillis = journal.nowMillis()
-                                    + BackupTimes.of(bucket.settings()).sweepMillis();
+                            oldestKept = kept;
                         },
                         node.engine());
     }
 
-    /** Each backup uses only its predecessor's copies and new ones, so one that the oldest had dropped is in none that is kept. */
-    private CompletableFuture<Void> deleteCopies(BackupName name, Manifest oldest, Set<ObjectName> inUse) {
+    private CompletableFuture<Void> sweep(
+            BackupName kept, UnaryOperator<List<String>> needlessCopies, DeletionGuard guard) {
+        return HiddenKeys.sweep(
+                        bucket.bucket(),
+                        folderOfCopies(),
+                        keys -> guard.delete(needlessCopies.apply(keys), bucket::deleteWhatCanBe))
+                .thenCompose(_ -> folder.eraseHiddenBefore(kept, guard))
+                .thenRunAsync(
+                        () -> sweepAtMillis = journal.nowMillis()
+                                + BackupTimes.of(bucket.settings()).sweepMillis(),
+                        node.engine());
+    }
+
+    private String folderOfCopies() {
+        return ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
+    }
+
+    /** Picks them from keys. Each backup uses only its predecessor's copies and new ones, so one that the oldest had dropped is in none that is kept. */
+    private static UnaryOperator<List<String>> needlessCopies(BackupName name, Manifest oldest, Set<ObjectName> inUse) {
         Set<ObjectName> needed = oldest.copies().stream().map(CopyObject::name).collect(Collectors.toSet());
-        String copies = ObjectName.folder(node.cluster().clusterId(), ObjectName.copiesOf(journal.id()));
-        Function<List<String>, CompletableFuture<Void>> deleteNeedless = keys -> bucket.deleteWhatCanBe(keys.stream()
+        return keys -> keys.stream()
                 .flatMap(key -> ObjectName.parse(key).stream())
                 .filter(copy -> copy.epoch() < name.epoch()
                         || (copy.epoch() == name.epoch() && copy.sequence() < oldest.nextSequence()))
                 .filter(copy -> !needed.contains(copy) && !inUse.contains(copy))
                 .limit(Bucket.MAX_KEYS)
                 .map(ObjectName::key)
-                .toList());
-        return BackupFolder.listAll(bucket.bucket(), copies)
-                .thenApply(listed -> listed.stream().map(Bucket.Listed::key).toList())
-                .thenCompose(deleteNeedless)
-                .thenCompose(_ -> HiddenKeys.sweep(bucket.bucket(), copies, deleteNeedless));
+                .toList();
     }
 }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.DeletionGuard;
 import quire.feature.tiering.bucket.NodeMarks;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topology;
@@ -57,7 +58,7 @@ final class CatalogBackups {
         }
         if (clock.getAsLong() >= pruneAtMillis) {
             pruneAtMillis = clock.getAsLong() + times.pruneMillis();
-            rhythm.run(() -> findLoss().thenCompose(_ -> whenCurrent(this::prune)));
+            rhythm.run(() -> findLoss().thenCompose(_ -> prune()));
         } else if (isDue) {
             long askedAtMillis = bucket.earliestWallMillis();
             rhythm.run(() -> whenCurrent(() -> saveOnceMarked(askedAtMillis)));
@@ -122,16 +123,14 @@ final class CatalogBackups {
     }
 
     private CompletableFuture<Void> prune() {
-        if (node.cluster().acceptedLosses().holdsDeletions()) {
-            return completedFuture(null);
-        }
+        var guard = new DeletionGuard(node, () -> completedFuture(!isRetired));
         long keptFromMillis = clock.getAsLong() - times.keptMillis();
         return folder.list()
                 .thenApply(names -> BackupFolder.madeBy(names, keptFromMillis))
                 .thenCompose(old -> old.isEmpty()
                         ? completedFuture(null)
-                        : folder.delete(old.subList(1, old.size()))
-                                .thenCompose(_ -> folder.eraseHiddenBefore(old.getFirst())))
-                .thenCompose(_ -> TakeOverRemains.erase(bucket.bucket(), node.cluster()));
+                        : guard.delete(old.subList(1, old.size()), folder::delete)
+                                .thenCompose(_ -> folder.eraseHiddenBefore(old.getFirst(), guard)))
+                .thenCompose(_ -> TakeOverRemains.erase(bucket.bucket(), node.cluster(), guard));
     }
 }

@@ -2,9 +2,9 @@ package quire.feature.tiering.backup;
 
 import static quire.model.WatchedFuture.completedFuture;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import quire.feature.tiering.bucket.DeletionGuard;
 import quire.feature.tiering.bucket.HiddenKeys;
 import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.object.ObjectName;
@@ -19,30 +19,26 @@ import quire.spi.Bucket;
 final class TakeOverRemains {
     private TakeOverRemains() {}
 
-    static CompletableFuture<Void> erase(Bucket own, ClusterState cluster) {
+    static CompletableFuture<Void> erase(Bucket own, ClusterState cluster, DeletionGuard guard) {
         if (!cluster.restoration().ownsSources()) {
             return completedFuture(null);
         }
         int journals = cluster.topology().journals().size();
         return WatchedFuture.allOf(cluster.restoration().sources().stream()
-                .map(source -> erase(own.under(source.prefix()), source.clusterId(), journals))
+                .map(source -> erase(own.under(source.prefix()), source.clusterId(), journals, guard))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private static CompletableFuture<Void> erase(Bucket bucket, long clusterId, int journals) {
+    private static CompletableFuture<Void> erase(Bucket bucket, long clusterId, int journals, DeletionGuard guard) {
         Predicate<String> isOwnerless = key -> ObjectName.parse(key)
                 .filter(name -> name.owningJournal() >= journals)
                 .isPresent();
-        return HiddenKeys.sweep(bucket, BackupFolder.ofCluster(clusterId), bucket::delete)
+        return HiddenKeys.sweep(bucket, BackupFolder.ofCluster(clusterId), keys -> guard.delete(keys, bucket::delete))
                 .thenCompose(_ -> HiddenKeys.sweep(
                         bucket,
                         PrefixOwner.nameOf(clusterId) + "/",
                         last -> isOwnerless.test(last) ? last : endOfFolder(last),
-                        keys -> {
-                            List<String> doomed =
-                                    keys.stream().filter(isOwnerless).toList();
-                            return doomed.isEmpty() ? completedFuture(null) : bucket.delete(doomed);
-                        }));
+                        keys -> guard.delete(keys.stream().filter(isOwnerless).toList(), bucket::delete)));
     }
 
     private static String endOfFolder(String key) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import quire.feature.tiering.bucket.DeletionGuard;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.bucket.HiddenKeys;
 import quire.feature.tiering.object.Extent;
@@ -126,28 +127,20 @@ final class MapPass {
                 folder -> HiddenKeys.sweep(term.bucket.bucket(), folder, this::eraseOrphans));
     }
 
-    /** Nothing can read a hidden object, so it needs no retirement and no grace. It is held after a loss as in {@link ObjectCollector}. */
+    /** Nothing can read a hidden object, so it needs no retirement and no grace. What can never count stays so under any later leader. */
     private CompletableFuture<Void> eraseOrphans(List<String> hidden) {
-        return completedFuture(term.service.node)
-                .thenComposeAsync(node -> node.barrier().sync(), term.engine)
-                .thenComposeAsync(
-                        isCurrent -> {
+        var guard = new DeletionGuard(term.service.node, () -> completedFuture(term.log.isOpen()));
+        return WatchedFuture.supplyAsync(
+                        () -> {
                             term.requireLeading();
-                            if (!isCurrent
-                                    || term.service
-                                            .node
-                                            .cluster()
-                                            .acceptedLosses()
-                                            .holdsDeletions()) {
-                                return completedFuture(null);
-                            }
-                            return term.bucket.deleteWhatCanBe(hidden.stream()
+                            return hidden.stream()
                                     .flatMap(key -> ObjectName.parse(key).stream())
                                     .filter(object -> isUnknown(object) && canNeverCount(object))
                                     .map(ObjectName::key)
-                                    .toList());
+                                    .toList();
                         },
-                        term.engine);
+                        term.engine)
+                .thenCompose(orphans -> guard.delete(orphans, term.bucket::deleteWhatCanBe));
     }
 
     /**
