@@ -49,7 +49,9 @@ class UpgradeTest {
                 "27be2b82-stopped",
                 "27be2b82-killed",
                 "0.2.0-stopped",
-                "0.2.0-killed"
+                "0.2.0-killed",
+                "0.3.0-stopped",
+                "0.3.0-killed"
             })
     void allThatAnEarlierReleaseStoredIsWhole(String name) throws Exception {
         new SavedCluster(name).unpackInto(saved);
@@ -62,7 +64,7 @@ class UpgradeTest {
             assertRetriesAreRecognised(cluster);
             assertQuotasAreKept(cluster);
             assertAProducerGoesOnAcrossAnotherMove(cluster);
-            if (name.startsWith("0.2.0")) {
+            if (name.startsWith("0.")) {
                 assertFeaturesAreKept(cluster);
             } else {
                 assertThat(cluster.nodes())
