@@ -99,6 +99,8 @@ final class JournalQueues implements JournalPart {
                             .send(from.node(), new QueueMessage.QueuesOrdered(request.id(), statuses)));
         } else if (message instanceof QueueMessage.ListGroups question && led != null) {
             QueueAttendance.answer(led, from, question);
+        } else if (message instanceof QueueMessage.ListQueues question && led != null) {
+            UnenrolledGroups.answer(led, from, question);
         }
     }
 

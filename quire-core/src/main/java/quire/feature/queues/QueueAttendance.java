@@ -1,5 +1,6 @@
 package quire.feature.queues;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,18 @@ public final class QueueAttendance {
         if (!QueueStarts.isAddedSince(0, topic, route.partitionId())) {
             return WatchedFuture.completedFuture(Roster.COMPLETE);
         }
+        if (!(ledOf(node, route.journal()) instanceof LedQueues led)) {
+            return WatchedFuture.completedFuture(Roster.UNSETTLED);
+        }
+        return led.node
+                .unenrolled
+                .find(topic)
+                .thenCompose(found -> found.map(unenrolled -> askFirstPartition(node, topic, route, known, unenrolled))
+                        .orElse(WatchedFuture.completedFuture(Roster.UNSETTLED)));
+    }
+
+    private static CompletableFuture<Roster> askFirstPartition(
+            NodeContext node, Topic topic, Route route, Set<String> known, Set<String> unenrolled) {
         int firstJournal = node.cluster().catalog().routeOf(topic, 0).journal();
         int leader = node.cluster().topology().leaderOf(firstJournal);
         if (leader == JournalRow.NOBODY) {
@@ -56,25 +69,27 @@ public final class QueueAttendance {
                         PATIENCE)
                 .thenCompose(reply ->
                         reply.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)
-                                ? adopt(led, route, reply.get(), known)
+                                ? adopt(led, route, reply.get(), known, unenrolled)
                                 : WatchedFuture.completedFuture(Roster.UNSETTLED));
     }
 
     private static CompletableFuture<Roster> adopt(
-            LedQueues led, Route route, QueueMessage.GroupsListed listed, Set<String> known) {
+            LedQueues led, Route route, QueueMessage.GroupsListed listed, Set<String> known, Set<String> unenrolled) {
+        Set<String> groups = new LinkedHashSet<>(listed.groups());
+        groups.addAll(unenrolled);
         long pieceId = route.pieceId();
         for (QueueState queue : led.committed().of(pieceId)) {
             // Its group's deletion has overtaken it.
             if (queue.stage() == QueueStage.RESERVED
                     && queue.isAbandonedAt(led.nowMillis())
-                    && !listed.groups().contains(queue.group())) {
+                    && !groups.contains(queue.group())) {
                 led.log()
                         .appendControl(
                                 new QueueEntry.DropQueue(pieceId, queue.group(), QueueEntry.TICKET_FOR_RESERVED));
             }
         }
         CompletableFuture<Roster> roster = WatchedFuture.completedFuture(Roster.COMPLETE);
-        for (String group : listed.groups()) {
+        for (String group : groups) {
             if (!known.contains(group)) {
                 roster = roster.thenCombine(
                         reserve(led, route, group, listed.abandoned().contains(group)),

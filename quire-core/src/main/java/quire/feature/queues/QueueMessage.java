@@ -52,6 +52,12 @@ public sealed interface QueueMessage extends Message {
     @Since(2)
     record ListGroups(int journal, long id, long partitionId) implements QueueMessage, JournalMessage {}
 
+    /** Which groups have a queue or an enrolment in any of these partitions? Nothing stores it, so any build that knows it is asked. */
+    @Since(ListQueues.FIRST_VERSION)
+    record ListQueues(int journal, long id, List<Long> partitionIds) implements QueueMessage, JournalMessage {
+        static final int FIRST_VERSION = 3;
+    }
+
     /** @param abandoned those of them that have long had no worker */
     @Since(2)
     record GroupsListed(long id, List<String> groups, List<String> abandoned) implements QueueMessage, PeerReply {}
@@ -101,6 +107,12 @@ public sealed interface QueueMessage extends Message {
                     ListGroups.class,
                     (m, out) -> out.int32(m.journal()).int64(m.id()).int64(m.partitionId()),
                     in -> new ListGroups(in.int32(), in.int64(), in.int64()))
+            .add(
+                    223,
+                    ListQueues.class,
+                    (m, out) ->
+                            out.int32(m.journal()).int64(m.id()).list(m.partitionIds(), (id, each) -> each.int64(id)),
+                    in -> new ListQueues(in.int32(), in.int64(), in.list(ByteReader::int64)))
             .add(
                     216,
                     GroupsListed.class,

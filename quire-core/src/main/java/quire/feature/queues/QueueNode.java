@@ -20,6 +20,7 @@ import quire.spi.PieceView;
 final class QueueNode {
     final NodeContext context;
     final WorkerIsolation isolation;
+    final UnenrolledGroups unenrolled;
     final QueueCounters counters = new QueueCounters();
     final LocalMoves localMoves = new LocalMoves();
 
@@ -33,6 +34,7 @@ final class QueueNode {
     QueueNode(NodeContext context, WorkerIsolation isolation) {
         this.isolation = isolation;
         this.context = context;
+        this.unenrolled = new UnenrolledGroups(context);
     }
 
     Catalog catalog() {

@@ -154,6 +154,47 @@ class CompactedQueueTest {
             assertThat(order(QueueOrder.Verb.DESCRIBE).result()).isEqualTo(QueueResult.NO_QUEUE);
         }
 
+        /** A bare order enrols nothing, as at cluster version 1. */
+        @Test
+        void addedPartitionIsSparedForAGroupThatNeverEnrolledThoughTheJournalOfItsOnlyQueueIsSilentAtFirst() {
+            compactPromptly();
+            SimulatedPartition withQueue = addPartition();
+            order(withQueue, QueueOrder.Verb.RESET);
+            withQueue.moveTo(second);
+            var questions = cluster.network()
+                    .hold(sent -> sent.message() instanceof QueueMessage.ListQueues question
+                            && question.partitionIds().contains(withQueue.id()));
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+
+            cluster.runFor(ofSeconds(10));
+            assertThat(added.readRecords()).hasSize(2);
+            questions.close();
+            cluster.runFor(ofMinutes(9));
+            assertThat(added.readRecords()).hasSize(2);
+
+            cluster.runFor(ofMinutes(2));
+            assertThat(added.readRecords()).hasSize(1);
+            order(added, QueueOrder.Verb.START);
+            assertThat(order(added, QueueOrder.Verb.DESCRIBE).totals().expired())
+                    .isOne();
+        }
+
+        @Test
+        void aTopicWhoseGroupsHaveAllEnrolledIsSearchedOnce() {
+            compactPromptly();
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+            cluster.runFor(ofSeconds(10));
+            var questions = cluster.network().hold(sent -> sent.message() instanceof QueueMessage.ListQueues);
+
+            added.produce("a=3").awaitAcknowledged();
+            cluster.runFor(ofSeconds(10));
+
+            assertThat(added.readRecords()).hasSize(1);
+            assertThat(questions.size()).isZero();
+        }
+
         @Test
         void addedPartitionAsksOnceWhileItWaitsAndCountsWhatItsAbsentGroupLoses() {
             order(QueueOrder.Verb.START);
