@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.tiering.backup.FirstVersionBackups;
+import quire.feature.tiering.backup.Restore;
+import quire.feature.tiering.backup.RestorePlan;
 import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -227,9 +230,9 @@ class RestorePlanTest {
         List<String> missing = remains.restore(
                         remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
                 .missing();
-        assertThat(missing).first().asString().startsWith("shop.orders:");
+        assertThat(missing).element(version == 1 ? 1 : 0).asString().startsWith("shop.orders:");
         // The first version's backups don't show that the other topic was at its limit.
-        assertThat(missing.stream().skip(1))
+        assertThat(missing.stream().skip(version == 1 ? 2 : 1))
                 .hasSize(version == 1 ? 1 : 0)
                 .allMatch(line -> line.startsWith("shop.full:") && line.contains("its size limit or a deletion"));
     }
@@ -386,7 +389,8 @@ class RestorePlanTest {
         Remains remains = remainsAtVersion(version, old);
         assertThat(remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
                         .missing())
-                .singleElement()
+                .hasSize(version == 1 ? 2 : 1)
+                .last()
                 .asString()
                 .startsWith("shop.orders:");
     }
@@ -490,41 +494,51 @@ class RestorePlanTest {
         assertComplete(restored);
     }
 
-    @Test
-    void theStatedTimeIsTrueLongAfterBackupsWereMadeByClocksThatWereAheadAndUnchecked() {
+    @ParameterizedTest
+    @ValueSource(ints = {-10, 0, 20})
+    void backupsOfTheFirstVersionAreRestoredOnlyWithoutAStatedTime(int periodsAhead) {
         SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createPartition("shop.orders");
-        for (int i = 0; i < 3; i++) {
-            old.node(i).readsBucketsClock = false;
-            old.node(i).clockAheadMillis = 20 * PERIOD_MILLIS;
+        for (SimulatedNode node : old.nodes()) {
+            node.readsBucketsClock = false;
+            node.clockAheadMillis = periodsAhead * PERIOD_MILLIS;
         }
-        writeFor(10 * PERIOD_MILLIS + 1500, orders);
+        writeFor(10 * PERIOD_MILLIS, orders);
+        old.runFor(ofMillis(3 * PERIOD_MILLIS));
         Remains remains = remainsAtVersion(1, old);
         SimulatedCluster fresh = remains.successor(-1);
         fresh.runFor(ofMillis(25 * PERIOD_MILLIS));
 
-        Remains.Restored restored = remains.restore(fresh, OptionalLong.empty(), false, BackupWorkload::keepingAll);
+        Restore refused = remains.begin(fresh, OptionalLong.empty(), false, UnaryOperator.identity());
+        assertThatThrownBy(refused::run).hasMessageStartingWith("messages may be missing");
+        assertThat(refused.plan()).extracting(RestorePlan::statedTime).isEqualTo(Optional.empty());
 
-        assertThat(old.wallMillis() - restored.completeMillis()).isBetween(0L, 2 * PERIOD_MILLIS + 1500);
-        assertComplete(restored);
+        Remains.Restored restored = remains.restore(fresh, OptionalLong.empty(), true, BackupWorkload::keepingAll);
+        assertThat(restored.missing()).singleElement().asString().startsWith("any topic:");
+        assertComplete(new Remains.Restored(fresh, Long.MAX_VALUE, List.of()));
     }
 
     @Test
-    void aDeletionIsNamedThoughAClockThatWasBehindAndUncheckedPutsItBeforeTheStatedTime() {
+    void aCatalogOfTheFirstVersionDoesNotVouchForATopicThatItLacks() {
         SimulatedCluster old = start(1);
         SimulatedPartition orders = old.createPartition("shop.orders");
-        orders.leader().readsBucketsClock = false;
-        orders.leader().clockAheadMillis = -10 * PERIOD_MILLIS;
-        writeFor(15 * PERIOD_MILLIS, orders);
-        deleteRecords(orders, 10);
-        writeFor(4 * PERIOD_MILLIS, orders);
-        Remains remains = remainsAtVersion(1, old);
+        for (SimulatedNode node : old.nodes()) {
+            node.readsBucketsClock = false;
+            node.clockAheadMillis = 20 * PERIOD_MILLIS;
+        }
+        writeFor(3 * PERIOD_MILLIS, orders);
+        old.bucket().refuse(_ -> true);
+        old.runFor(ofSeconds(1));
+        FirstVersionBackups.rewrite(old.bucket().objects(), old.node(0).bucketKey);
+        old.nodes().forEach(node -> node.readsBucketsClock = true);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        writeFor(8 * PERIOD_MILLIS, orders, old.createPartition("shop.young"));
+        Remains remains = Remains.of(old);
+        SimulatedCluster fresh = remains.successor(-1);
+        fresh.runFor(ofMillis(25 * PERIOD_MILLIS));
 
-        Remains.Restored restored =
-                remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
-
-        assertComplete(restored);
-        assertThat(restored.missing()).singleElement().asString().startsWith("shop.orders:");
+        assertThatThrownBy(remains.begin(fresh, OptionalLong.empty(), false, UnaryOperator.identity())::run)
+                .hasMessageStartingWith("messages may be missing");
     }
 
     @Test

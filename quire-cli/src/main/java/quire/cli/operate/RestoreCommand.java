@@ -70,21 +70,35 @@ public final class RestoreCommand implements Runnable {
             throw new CommandFailure("can't restore: " + report.failure()
                     + (missing.isEmpty() || acceptsMissing ? "" : """
                     :%s
-                    To take other backups, give --as-of. Those from before a deletion that is listed here are `--as-of %s`.
-                    To restore these backups without those messages, add --accept-missing.""".formatted(missing, report.completeBefore())));
+                    To take other backups, give --as-of.%s
+                    To restore these backups without those messages, add --accept-missing.""".formatted(missing, earlierBackups(report))));
         }
         output.print(report, () -> """
                 Restored %d tenants, and %d topics with %d partitions and %s of messages.
-                Every message that was acknowledged before %s is there, but for topics that keep theirs no longer than twice bucket.upload.seconds (in backups of 0.2.0, bucket.local.seconds).%s
+                %s%s
                 Each partition's offsets jump at its next write. Keep the prefix '%s': the messages stay there.
                 Nothing is erased there until you run `quire tier take-over`.""".formatted(
                         report.tenants(),
                         report.topics(),
                         report.partitions(),
                         Table.bytes(report.bytes()),
-                        report.completeBefore(),
+                        promise(report),
                         missing.isEmpty() ? "" : " You have accepted that these may lack some too:" + missing,
                         prefix));
+    }
+
+    private static String earlierBackups(RestoreReport report) {
+        return report.completeBefore() == null
+                ? ""
+                : " Those from before a deletion that is listed here are `--as-of %s`."
+                        .formatted(report.completeBefore());
+    }
+
+    private static String promise(RestoreReport report) {
+        return report.completeBefore() == null
+                ? "They lack the last messages, and topics that kept theirs no longer than bucket.local.seconds."
+                : "Every message that was acknowledged before %s is there, but for topics that keep theirs no longer than twice bucket.upload.seconds."
+                        .formatted(report.completeBefore());
     }
 
     private static RestoreReport progress(ApiClient node) {

@@ -2,7 +2,6 @@ package quire.http.admin;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -61,11 +60,7 @@ final class RestoreRun implements Runnable {
                 topics.size(),
                 topics.stream().mapToLong(Topic::partitionCount).sum(),
                 restore.loaded().stream().mapToLong(BackupLoaded::bytes).sum(),
-                plan == null
-                        ? null
-                        : Instant.ofEpochMilli(plan.completeMillis())
-                                .truncatedTo(ChronoUnit.SECONDS)
-                                .toString(),
+                plan == null ? null : plan.statedTime().map(Instant::toString).orElse(null),
                 plan == null ? List.of() : plan.missing());
     }
 

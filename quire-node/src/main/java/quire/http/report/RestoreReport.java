@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure empty unless it has stopped short
  * @param completeBefore every message that was acknowledged before this time, and is kept for longer than two periods of uploads, is there,
- *     but for what is {@code missing}. Null until the backups have been checked.
+ *     but for what is {@code missing}. Null until the backups have been checked, and for those of cluster version 1.
  * @param missing a line about each topic or journal that may lack such messages. Unless that is accepted, the restore fails and changes nothing.
  */
 public record RestoreReport(

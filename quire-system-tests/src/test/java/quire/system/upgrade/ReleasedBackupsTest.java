@@ -14,14 +14,22 @@ import quire.system.TestCluster;
 /** What a release has left in a bucket can be restored by every later one. */
 class ReleasedBackupsTest {
     @ParameterizedTest
-    @ValueSource(strings = "0.2.0")
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
     void aReleasesBackupsAreRestoredWhole(String release) throws Exception {
         Path server = Directories.temporary("quire-bucket");
         new SavedBucket(release).archive().unpackInto(server);
         try (var bucket = new TestBucket(server, "127.0.0.1");
                 var cluster = bucket.configure(TestCluster.ofNodes(3), "restored", 5, 60)
                         .start()) {
-            cluster.quire("restore", "--from-prefix", SavedBucket.PREFIX).checked();
+            var outcome = cluster.quire("restore", "--from-prefix", SavedBucket.PREFIX);
+            if (release.equals("0.2.0")) {
+                assertThat(outcome.exitCode()).isOne();
+                assertThat(cluster.admin().listTopics().names().get()).isEmpty();
+                outcome = cluster.quire("restore", "--from-prefix", SavedBucket.PREFIX, "--accept-missing");
+            }
+            assertThat(outcome.checked())
+                    .contains(release.equals("0.2.0") ? "any topic: " : "acknowledged before 20")
+                    .doesNotContain("null");
 
             assertThat(withoutRoutes(ClusterContents.of(cluster)))
                     .isEqualTo(withoutRoutes(Files.readAllLines(server.resolve(SavedCluster.CONTENTS))));

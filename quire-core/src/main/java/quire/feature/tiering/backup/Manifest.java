@@ -134,6 +134,11 @@ record Manifest(
         }
     }
 
+    /** Cluster version 1 took a backup's times from its node's clock alone. */
+    boolean isOfFirstVersion() {
+        return removals.equals(Removals.UNKNOWN);
+    }
+
     Legacy legacy() {
         Map<PieceKey, Long> copiedEnds = copies.stream()
                 .flatMap(object -> object.extents().stream())

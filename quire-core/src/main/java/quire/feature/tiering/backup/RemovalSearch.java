@@ -86,7 +86,7 @@ final class RemovalSearch {
         lastBackupMillis = Math.max(lastBackupMillis, name.wallMillis());
         unlistedMillis = Math.max(
                 unlistedMillis,
-                removals.equals(Removals.UNKNOWN) ? name.wallMillis() : originMillis + removals.knownFromMillis());
+                restored.contents().isOfFirstVersion() ? name.wallMillis() : originMillis + removals.knownFromMillis());
         Map<Long, Long> unsavedOfPieces = new HashMap<>();
         removals.unsaved().forEach(unsaved -> unsavedOfPieces.put(unsaved.pieceId(), unsaved.bytes()));
         Map<Long, Long> unsavedOfTopics = new HashMap<>();

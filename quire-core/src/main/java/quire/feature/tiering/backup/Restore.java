@@ -3,7 +3,6 @@ package quire.feature.tiering.backup;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -83,15 +82,16 @@ public final class Restore {
                 isDone || (asOfMillis.isEmpty() && earlier.isUnderWay())
                         ? OptionalLong.of(earlier.asOfMillis())
                         : asOfMillis);
-        Instant stated = Instant.ofEpochMilli(checked.completeMillis()).truncatedTo(ChronoUnit.SECONDS);
+        Optional<Instant> stated = checked.statedTime();
         errand.require(
                 !isDone,
-                "this cluster has already been restored from the prefix '%s', up to %s; `quire status` tells whether it serves yet. To begin again, restore into a new one"
-                        .formatted(prefix, stated));
+                "this cluster has already been restored from the prefix '%s'%s; `quire status` tells whether it serves yet. To begin again, restore into a new one"
+                        .formatted(prefix, stated.map(time -> ", up to " + time).orElse("")));
         plan = checked;
         errand.require(
                 acceptsMissing || checked.missing().isEmpty(),
-                "messages from before %s may be missing, so nothing has been changed".formatted(stated));
+                "messages%s may be missing, so nothing has been changed"
+                        .formatted(stated.map(time -> " from before " + time).orElse("")));
 
         SavedCatalog saved = checked.catalog();
         var sources = Stream.concat(Stream.of(source), saved.restoration().sources().stream())

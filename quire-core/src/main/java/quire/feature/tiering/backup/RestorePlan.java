@@ -1,7 +1,10 @@
 package quire.feature.tiering.backup;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import quire.feature.tiering.object.Extent;
@@ -14,6 +17,7 @@ import quire.model.metadata.JournalKind;
  * @param lostExtents by journal, what its tables and groups' shards must do without
  * @param asOfMillis no backup in it has a later wall time
  * @param completeMillis every message that was acknowledged before this wall time would be there, but for what is {@link #missing}
+ * @param isTimeInDoubt whether that time rests on clocks that nothing has checked, so that it may not be stated
  * @param unsaved a line for the operator about each journal without a backup, and each topic whose objects are lost
  * @param removed the same about each topic that may have had such messages removed since
  */
@@ -24,9 +28,22 @@ public record RestorePlan(
         Map<Integer, List<Extent>> lostExtents,
         long asOfMillis,
         long completeMillis,
+        boolean isTimeInDoubt,
         List<String> unsaved,
         List<String> removed) {
+    private static final String DOUBT =
+            "any topic: the backups are from 0.2.0, or from before its upgrade was finalised, and nothing shows up to what time they are whole";
+
+    public Optional<Instant> statedTime() {
+        return isTimeInDoubt
+                ? Optional.empty()
+                : Optional.of(Instant.ofEpochMilli(completeMillis).truncatedTo(ChronoUnit.SECONDS));
+    }
+
     public List<String> missing() {
-        return Stream.concat(unsaved.stream(), removed.stream()).distinct().toList();
+        return Stream.of(isTimeInDoubt ? List.of(DOUBT) : List.<String>of(), unsaved, removed)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 }

@@ -60,6 +60,7 @@ final class RestorePlanner {
     private final List<String> unsaved = new ArrayList<>();
     private final Map<Integer, List<Extent>> lostExtents = new TreeMap<>();
     private long completeMillis;
+    private boolean isTimeInDoubt;
 
     /** @param asOfMillis empty for the latest backups, whatever their clocks read */
     static RestorePlan plan(
@@ -76,7 +77,7 @@ final class RestorePlanner {
         this.clocks = new BackupClocks(bucket.latestWallMillis());
         this.asOfMillis = asOfMillis;
         this.catalogFolder = BackupFolder.ofCatalog(bucket, place, clusterId);
-        List<BackupName> listed = errand.await(catalogFolder.list(clocks::onListed));
+        List<BackupName> listed = errand.await(catalogFolder.list());
         Found<SavedCatalog> chosen = errand.await(catalogFolder.readFirst(eligible(listed), SavedCatalog::read))
                 .orElseThrow(() -> new StepFailedException("the prefix " + lackOf(listed)));
         this.catalogs = from(chosen.name(), listed);
@@ -108,9 +109,10 @@ final class RestorePlanner {
         if (asOfMillis.isPresent()) {
             removals.findMissedCopies();
         }
+        String when = isTimeInDoubt ? "around the time of the backups" : "after that time, or just before it";
         removals.result(statedMillis())
-                .forEach((number, cause) -> removed.add(
-                        "%s: %s after that time, or just before it".formatted(topics.nameOf(number), cause.text)));
+                .forEach(
+                        (number, cause) -> removed.add("%s: %s %s".formatted(topics.nameOf(number), cause.text, when)));
         SortedMap<Integer, BackupName> chosen = new TreeMap<>();
         manifests.forEach((journal, names) -> chosen.put(journal, names.getFirst()));
         long latestMillis = chosen.values().stream()
@@ -123,6 +125,7 @@ final class RestorePlanner {
                 lostExtents,
                 asOfMillis.orElse(latestMillis),
                 completeMillis,
+                isTimeInDoubt,
                 List.copyOf(unsaved),
                 removed);
     }
@@ -162,7 +165,7 @@ final class RestorePlanner {
     private CompletableFuture<List<BackupName>> backupsOf(int journal) {
         long leastEpoch = journal < olderJournals ? 0 : catalogs.getFirst().epoch();
         return folderOf(journal)
-                .list(clocks::onListed)
+                .list()
                 .thenApply(names -> names.stream()
                         .filter(name -> name.epoch() >= leastEpoch)
                         .toList());
@@ -196,7 +199,7 @@ final class RestorePlanner {
     /** Up to the one that was the newest at that time. */
     private List<BackupName> sinceStatedTime(List<BackupName> names) {
         long later = names.stream()
-                .takeWhile(name -> clocks.mayBeAfter(name, statedMillis()))
+                .takeWhile(name -> name.wallMillis() > statedMillis())
                 .count();
         return names.stream().limit(later + 1).toList();
     }
@@ -258,6 +261,7 @@ final class RestorePlanner {
         Manifest manifest = chosen.contents();
         manifests.put(journal, from(chosen.name(), checked.listed));
         removals.add(chosen);
+        isTimeInDoubt |= manifest.isOfFirstVersion() || (catalog.mayBeOfFirstVersion() && hasYoungerTopic(manifest));
         if (manifest.completeMillis() > 0) {
             completeMillis = Math.min(
                     completeMillis, clocks.corrected(manifest.completeMillis(), chosen.name(), manifest.doubtMillis()));
@@ -270,6 +274,11 @@ final class RestorePlanner {
                 .forEach((number, object) ->
                         unsaved.add("%s: the bucket has lost or damaged objects with its messages, such as %s"
                                 .formatted(topics.nameOf(number), object)));
+    }
+
+    /** Only then does it matter when the catalog was saved. */
+    private boolean hasYoungerTopic(Manifest manifest) {
+        return manifest.pieces().stream().anyMatch(piece -> Topic.numberOf(piece.id()) >= catalog.nextTopicNumber());
     }
 
     /** A young journal rightly has nothing saved, and nothing from before it was made. */

@@ -57,6 +57,11 @@ public record SavedCatalog(
                         .toList());
     }
 
+    /** See {@link Manifest#isOfFirstVersion}. A later version may write just the same. */
+    boolean mayBeOfFirstVersion() {
+        return doubtMillis == 0 && skips.isEmpty();
+    }
+
     private static Tenant withoutLogins(Tenant tenant) {
         Tenant left = tenant;
         for (Login login : tenant.logins()) {
