@@ -3,6 +3,7 @@ package quire.controller;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import quire.controller.admin.AdminCommandExecutor;
 import quire.controller.admin.AdminQueue;
 import quire.controller.admin.RecentSubjects;
@@ -77,6 +78,7 @@ final class ActiveController {
     private final RecoverySteps recovery;
     private final RestoreEditor restore;
     private final NodeRegistrar registrar;
+    private final FullStopUpgrade upgrade;
     private final VoterKeeper voters;
     private final JournalRequestQueue journalRequests = new JournalRequestQueue();
     private final ReportedFloors journalFloors = new ReportedFloors();
@@ -129,6 +131,7 @@ final class ActiveController {
         this.writer = new CommitWriter(state, quorum, network, thread);
         duplicates.recall(state.topology());
         this.registrar = new NodeRegistrar(clusterId, history, new VersionRules(state), detector, duplicates, network);
+        this.upgrade = new FullStopUpgrade(state, config.oldestVersion(), registrar, detector, elector::declareLost);
     }
 
     /** The silence that led to this election needn't be waited out a second time. */
@@ -167,6 +170,10 @@ final class ActiveController {
         if (message instanceof ControlMessage.Recollection recollection) {
             rescue.onRecollection(from, recollection);
             decideSoon();
+        }
+        if (message instanceof AdminRequest request && upgrade.isDue()) {
+            upgrade.onRequest(from, request);
+            return;
         }
         NodeInfo node = state.topology().node(from.node());
         if (node == null || !node.member().equals(from)) {
@@ -255,8 +262,8 @@ final class ActiveController {
         if (history.haltedFor().isEmpty()) {
             health.tick(state.topology());
             policy.tick();
-            // Lost metadata names incarnations that are gone, and each successor would wait for the witnesses anew.
-            if (!history.isEraDue()) {
+            // Lost or older metadata names incarnations that are gone, and each successor would wait anew.
+            if (!history.isEraDue() && !upgrade.isDue()) {
                 reach.review(state.topology(), detector);
             }
         }
@@ -289,15 +296,30 @@ final class ActiveController {
             pending.add(new Change.Founded(clusterId));
         }
         switch (recovery.next(pending)) {
-            case NONE -> decideAsUsual(pending);
+            case NONE -> {
+                if (upgrade.isDue()) {
+                    decideUpgrade(pending);
+                } else {
+                    decideAsUsual(pending);
+                }
+            }
             case COMMIT -> commit(pending.changes(), List.of());
             case HALT -> haltUnlessDeposed(history.objections());
             case WAIT -> {}
         }
     }
 
+    private void decideUpgrade(PendingCommit pending) {
+        decideLiveness(pending, _ -> false);
+        List<AdminQueue.PendingReply> replies = upgrade.decide(pending);
+        if (!history.hasBegunTenure() && !(pending.changes().isEmpty() && replies.isEmpty())) {
+            pending.add(history.beginTenure());
+        }
+        commit(pending.changes(), replies);
+    }
+
     private void decideAsUsual(PendingCommit pending) {
-        decideLiveness(pending);
+        decideLiveness(pending, rescue::mayRegister);
         voters.record(pending);
         // A follower that has asked to join may be needed if a node has just been lost.
         if (journalRequests.isDue() || !pending.changes().isEmpty()) {
@@ -340,8 +362,8 @@ final class ActiveController {
                 && (!detector.isCold(node) || FailureDetector.leadsAny(node, state.topology()));
     }
 
-    private void decideLiveness(PendingCommit pending) {
-        registrar.decide(pending, rescue::mayRegister);
+    private void decideLiveness(PendingCommit pending, Predicate<NodeHello> mayRegister) {
+        registrar.decide(pending, mayRegister);
         if (reach.isHandingOver()) {
             return;
         }

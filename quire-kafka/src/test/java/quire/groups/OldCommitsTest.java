@@ -20,15 +20,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Broker;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.cluster.TopicIds;
 import quire.model.entry.BatchBytes;
-import quire.model.metadata.Build;
 import quire.model.metadata.Change;
 import quire.model.metadata.JournalRow;
-import quire.model.metadata.Versions;
 
 /** Data format 8 stored marks of accepted losses with commits, which clients never sent and must never see. */
 class OldCommitsTest {
@@ -122,17 +119,6 @@ class OldCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Release 0.2.0 can't be asked where an epoch ended", withExceptions = AssertionError.class)
-    void anIdleGroupResumesThereThoughItsPartitionsLeaderRunsTheLastRelease() {
-        storeOffsetFive(apart, -1 - row(node).epoch(), "");
-        goOnFromTwoMessages(node);
-
-        node.broker.setLeader(row(node).id(), GroupsFixture.OTHER_NODE);
-
-        assertThat(resumesAt()).isEqualTo(2);
-    }
-
-    @Test
     void commitsFromAfterSuchALossStay() {
         goOnFromTwoMessages(node);
 
@@ -143,13 +129,11 @@ class OldCommitsTest {
     }
 
     @Test
-    void anotherLeaderIsAskedAboutSuchALossOnceItKnowsTheQuestion() {
+    void anotherLeaderIsAskedAboutSuchALoss() {
         storeOffsetFive(apart, -1 - row(node).epoch(), "");
         goOnFromTwoMessages(node);
         node.broker.setLeader(row(node).id(), GroupsFixture.OTHER_NODE);
-        assertThat(node.tryFetch(null).join().errorCode()).isZero();
 
-        node.broker.change(new Change.PutBuild(new Versions.NodeBuild(GroupsFixture.OTHER_NODE, Build.THIS)));
         assertThat(node.tryFetch(null).join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
         try (var other = GroupsFixture.inUse()) {
             goOnFromTwoMessages(other);

@@ -46,7 +46,6 @@ class OverlappingWriteTest {
     @BeforeEach
     void introduceTheNodes() {
         oldLeader.broker.addNode(OTHER_NODE, newLeader.port);
-        oldLeader.broker.change(new Change.FinaliseVersion(2));
         newLeader.broker.addNode(OTHER_NODE, oldLeader.port);
         newLeader.broker.otherFrontEnd = oldLeader.broker.ownFrontEnd;
         oldLeader.broker.otherFrontEnd = question -> {

@@ -65,7 +65,6 @@ class RewrittenRetryTest {
 
     @Test
     void anUnknownClientsLoneMessageIsARepeatThoughASettingHasChangedSinceItsOriginal() {
-        node.broker.change(new Change.FinaliseVersion(2));
         judge("paid");
 
         set("compression.type", "gzip");

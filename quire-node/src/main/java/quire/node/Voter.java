@@ -26,6 +26,7 @@ import quire.kafka.ThreadProgress;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
+import quire.model.metadata.Build;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
@@ -73,7 +74,8 @@ final class Voter implements Quorum.Listener {
                         settings.get(Settings.GROUP_JOURNALS)),
                 settings.get(Settings.FAILURE_SILENCE_MS),
                 1000L * settings.get(Settings.REBUILD_GRACE_SECONDS),
-                1000L * settings.get(Settings.CONTROLLER_REPLACE_SECONDS));
+                1000L * settings.get(Settings.CONTROLLER_REPLACE_SECONDS),
+                Build.THIS.oldest());
         controller.complete(new Controller(
                 rules,
                 quorum,

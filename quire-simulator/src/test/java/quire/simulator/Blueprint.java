@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.controller.placement.PoolLayout;
 import quire.model.metadata.Build;
+import quire.model.metadata.Versions;
 import quire.spi.BucketSettings;
 import quire.storage.StoreConfig;
 
@@ -131,7 +132,13 @@ public final class Blueprint {
 
     /** Its nodes run the last release, and so it stays at that release's cluster version. */
     public Blueprint unfinalised() {
-        build = new Build("last", 2, 2);
+        build = new Build("last", Build.THIS.oldest(), Build.THIS.newest() - 1);
+        return this;
+    }
+
+    /** Only the number is that of 0.2.0: its nodes write what this build does. */
+    public Blueprint atFirstVersion() {
+        build = new Build("first", Versions.FIRST, Versions.FIRST);
         return this;
     }
 

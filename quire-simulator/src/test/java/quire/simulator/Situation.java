@@ -75,8 +75,8 @@ enum Situation {
     ALL_FEATURES_AT_ONCE,
     LARGEST_BATCH_ACKNOWLEDGED,
     WRITE_AFTER_A_LOSS_READ_BACK,
-    FIRST_VERSION_TO_THE_END,
-    FIRST_VERSION_LEFT_IN_MID_RUN;
+    OLD_VERSION_TO_THE_END,
+    OLD_VERSION_LEFT_IN_MID_RUN;
 
     /** Those that need no {@link Extras}. */
     static EnumSet<Situation> usual() {
@@ -84,6 +84,6 @@ enum Situation {
     }
 
     static EnumSet<Situation> ofExtras() {
-        return EnumSet.range(ALL_FEATURES_AT_ONCE, FIRST_VERSION_LEFT_IN_MID_RUN);
+        return EnumSet.range(ALL_FEATURES_AT_ONCE, OLD_VERSION_LEFT_IN_MID_RUN);
     }
 }

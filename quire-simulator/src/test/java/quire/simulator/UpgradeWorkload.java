@@ -87,8 +87,8 @@ final class UpgradeWorkload implements Workload {
         world.reachIf(
                 startsAtLastRelease,
                 versions.current() < Build.THIS.newest()
-                        ? Situation.FIRST_VERSION_TO_THE_END
-                        : Situation.FIRST_VERSION_LEFT_IN_MID_RUN);
+                        ? Situation.OLD_VERSION_TO_THE_END
+                        : Situation.OLD_VERSION_LEFT_IN_MID_RUN);
         for (SimulatedNode node : cluster.nodes()) {
             if (node.process() instanceof NodeProcess process
                     && cluster.topology().isRegistered(process.member)

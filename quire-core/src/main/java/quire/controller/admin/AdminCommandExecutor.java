@@ -63,8 +63,7 @@ public final class AdminCommandExecutor {
         this.aboutDisks = aboutDisks;
         this.movePartitions = movePartitions;
         this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
-        this.tenants = new TenantEditor(
-                state.catalog().tenants(), catalog, pending, state.versions().allows(2));
+        this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending);
         this.groups = new GroupEditor(state.catalog(), pending);
         this.nextProducerId = state.nextProducerId();
     }

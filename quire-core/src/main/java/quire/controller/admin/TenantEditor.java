@@ -31,13 +31,10 @@ final class TenantEditor {
     private final Tenants committed;
     private final CatalogEditor topics;
     private final PendingCommit pending;
-    private final boolean remembersRoles;
     private final Map<String, Tenant> edited = new HashMap<>();
     private final Map<String, TenantAcls> editedAcls = new HashMap<>();
 
-    /** @param remembersRoles whether the cluster version allows {@link Tenant#formerRestricted} */
-    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending, boolean remembersRoles) {
-        this.remembersRoles = remembersRoles;
+    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending) {
         this.committed = committed;
         this.topics = topics;
         this.pending = pending;
@@ -89,11 +86,8 @@ final class TenantEditor {
             if (!wasRestricted && !isNew && tenant.mayHaveForgottenRoles() && hasAclFor(Acl.ANY, tenant)) {
                 return AdminResult.refused(
                         Code.INVALID,
-                        "%s may be a revoked restricted login, which must not return as an owner; have the tenant add it, or rotate %s, or if the name was never used, %ssay --new"
-                                .formatted(
-                                        name,
-                                        tenant.name(),
-                                        remembersRoles ? "" : "run `quire upgrade finalize` and "));
+                        "%s may be a revoked restricted login, which must not return as an owner; have the tenant add it, or rotate %s, or if the name was never used, say --new"
+                                .formatted(name, tenant.name()));
             }
         }
         return put(tenant.with(
@@ -134,7 +128,7 @@ final class TenantEditor {
         }
         if (existing == null) {
             Tenant created = tenant.withId(idOf(tenant.name()).afterCreation(salt));
-            return put(remembersRoles ? created.rememberingFromNow() : created);
+            return put(created.rememberingFromNow());
         }
         // Verifiers are salted, so only a retry brings the same ones.
         return existing.rememberingFromNow().equals(tenant.withId(existing.id()).rememberingFromNow())
@@ -205,8 +199,7 @@ final class TenantEditor {
                     Code.INVALID,
                     "%s can have %d logins, named %s or %s.LABEL".formatted(name, Tenant.MAX_LOGINS, name, name));
         }
-        Tenant row =
-                remembersRoles && current(name) instanceof Tenant before ? tenant.rememberingRolesIn(before) : tenant;
+        Tenant row = current(name) instanceof Tenant before ? tenant.rememberingRolesIn(before) : tenant;
         edited.put(name, row);
         pending.add(new Change.PutTenant(row));
         return AdminResult.OK;

@@ -67,7 +67,7 @@ public final class NodeRegistrar {
         return true;
     }
 
-    private void reject(NodeHello asking, boolean fatal, String reason) {
+    public void reject(NodeHello asking, boolean fatal, String reason) {
         network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), fatal, reason));
     }
 
@@ -84,6 +84,11 @@ public final class NodeRegistrar {
     public void add(NodeHello hello) {
         waiting.put(hello.member().node(), hello);
         calledAtTick.put(hello.member().node(), tick);
+    }
+
+    /** Those that have called lately, and aren't registered. */
+    public List<NodeHello> callers() {
+        return List.copyOf(waiting.values());
     }
 
     public void tick() {

@@ -157,8 +157,7 @@ public final class HistoryGuard {
                 era);
         pending.add(beginTenure());
         long firstTerm = hasQuorumAcceptedLoss() ? term : floors.termAbove(term);
-        int previous = state.versions().allows(2) ? era() : 0;
-        pending.add(new Change.BeginEra(new Lineage.Era(era, firstTerm, forked, recalled, previous)));
+        pending.add(new Change.BeginEra(new Lineage.Era(era, firstTerm, forked, recalled, era())));
         pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         recordLoss(AcceptedLosses.METADATA, pending);
         for (JournalRow row : pending.journals()) {

@@ -35,7 +35,6 @@ final class MoveRequests {
     private static final Logger LOG = LoggerFactory.getLogger(MoveRequests.class);
 
     private final JournalContext journal;
-    private final ClusterState cluster;
     private final Catalog catalog;
     private final WriterReports writers;
     private final Consumer<ReadyToMove> toController;
@@ -45,7 +44,6 @@ final class MoveRequests {
     MoveRequests(
             JournalContext journal, ClusterState cluster, WriterReports writers, Consumer<ReadyToMove> toController) {
         this.journal = journal;
-        this.cluster = cluster;
         this.catalog = cluster.catalog();
         this.writers = writers;
         this.toController = toController;
@@ -74,14 +72,9 @@ final class MoveRequests {
     /** A write waits for the partition to be continued here, above the offsets that it may have lost. */
     void wantJump(Route route) {
         int taken = journal.replica().state().partition(route.pieceId()) instanceof Partition held
-                ? takenIdsAhead(held).orElse(0)
+                ? held.piece().takenIdsAhead().orElse(0)
                 : 0;
         jumps.add(Move.of(route, journal.id()).passingOver(taken));
-    }
-
-    private OptionalInt takenIdsAhead(Partition held) {
-        OptionalInt taken = held.piece().takenIdsAhead();
-        return taken.orElse(0) == 0 || cluster.versions().allows(2) ? taken : OptionalInt.empty();
     }
 
     /** Whoever wants a jump asks again until the route has changed. */
@@ -108,7 +101,7 @@ final class MoveRequests {
     private @Nullable String whyWithoutId(Move jump) {
         if (isRoutedHere(jump)
                 && journal.replica().state().partition(jump.pieceId()) instanceof Partition held
-                && takenIdsAhead(held).isEmpty()
+                && held.piece().takenIdsAhead().isEmpty()
                 && catalog.topicOfPartition(jump.partitionId()) instanceof Topic topic) {
             SealedPiece oldest = held.piece().history().stream()
                     .filter(row -> row.number() > 0)
@@ -150,7 +143,7 @@ final class MoveRequests {
                 && held.piece().number() == move.piece()
                 && !held.piece().sealed()
                 && (move.to() == journal.id()
-                        ? takenIdsAhead(held).equals(OptionalInt.of(move.takenIds()))
+                        ? held.piece().takenIdsAhead().equals(OptionalInt.of(move.takenIds()))
                         : held.piece().canMoveOn())
                 && !wouldHarmWriters(move, held);
     }

@@ -247,9 +247,7 @@ final class ActiveQueue {
             end();
             return;
         }
-        if (led.node.isFinalised()) {
-            deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
-        }
+        deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
         if (committed.hasParked()) {
             deliveries.unparkIfLettersAreWanted();
             if (hasWorkers()) {

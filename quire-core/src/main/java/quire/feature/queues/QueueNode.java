@@ -41,11 +41,6 @@ final class QueueNode {
         return context.cluster().catalog();
     }
 
-    /** Whether every node knows bundles and overdue letters. */
-    boolean isFinalised() {
-        return context.cluster().versions().allows(2);
-    }
-
     /** Whether every node knows parked bundles. Until then their messages stay dying. */
     boolean mayPark() {
         return context.cluster().versions().allows(3);

@@ -20,7 +20,7 @@ public record QueueOrder(long partitionId, QueueOrder.Verb verb, long argument) 
         /** At the offset in the argument, forgetting all that went before. */
         RESET(4),
         DROP(5),
-        /** In a topic's first partition, with its count of partitions. See {@link QueueStarts}. Only from cluster version 2 on. */
+        /** In a topic's first partition, with its count of partitions. See {@link QueueStarts}. */
         ENROL(6),
 
         /** Revives its parked messages, but for as many as the argument says. Only from cluster version 3 on. */

@@ -42,7 +42,6 @@ class TenantEditorTest {
 
     private final ClusterState state = new ClusterState();
     private final Random salts = new Random(1);
-    private boolean remembersRoles = true;
 
     TenantEditorTest() {
         apply(IntStream.rangeClosed(1, 3)
@@ -59,7 +58,7 @@ class TenantEditorTest {
     private List<Code> commit(AdminCommand... commands) {
         var pending = new PendingCommit(state.topology());
         var topics = new CatalogEditor(state.catalog(), pending, new JournalPool(PoolLayout.of(0, 4)), _ -> {});
-        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending, remembersRoles);
+        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending);
         var groups = new GroupEditor(state.catalog(), pending);
         List<Code> codes = new ArrayList<>();
         for (AdminCommand command : commands) {
@@ -341,12 +340,14 @@ class TenantEditorTest {
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 40"})
     void aLoginWhoseRoleIsNotRememberedIsNotAddedBesideAnAclForAll(boolean isFinalised, int revoked) {
-        remembersRoles = isFinalised;
         Login owner = ACME.logins().getFirst();
         List<Acl> forAll = List.of(new Acl(2, "a", false, Acl.ANY, "*", 3, true));
         commit(new TenantCommand.Create(ACME, 1), new TenantCommand.ChangeAcls(owner, forAll, List.of()));
         for (int n = 0; n < revoked; n++) {
             commit(new TenantCommand.SetVerifier(owner, "acme." + n, "", "a"), new TenantCommand.Revoke("acme." + n));
+        }
+        if (!isFinalised) {
+            forgetRoles();
         }
 
         assertThat(commit(new TenantCommand.PutLogin(new Login("acme.0", "b")), new TenantCommand.PutLogin(owner)))
@@ -356,12 +357,13 @@ class TenantEditorTest {
     @ParameterizedTest
     @CsvSource({"false, INVALID", "true, OK"})
     void aLoginThatWasRevokedBeforeTheFinalisationDoesNotReturnAsAnOwner(boolean wasFinalised, Code ofUnknownLabel) {
-        remembersRoles = wasFinalised;
         Login owner = ACME.logins().getFirst();
         List<Acl> forAll = List.of(new Acl(2, "a", false, Acl.ANY, "*", 3, true));
         commit(new TenantCommand.Create(ACME, 1), new TenantCommand.ChangeAcls(owner, forAll, List.of()));
         commit(new TenantCommand.SetVerifier(owner, "acme.app", "", "a"), new TenantCommand.Revoke("acme.app"));
-        remembersRoles = true;
+        if (!wasFinalised) {
+            forgetRoles();
+        }
 
         List<Code> codes = commit(
                 new TenantCommand.PutLogin(new Login("acme.app", "b")),
@@ -370,6 +372,12 @@ class TenantEditorTest {
 
         assertThat(state.catalog().tenants().login("acme.app")).isNotEqualTo(new Login("acme.app", "b"));
         assertThat(codes).containsExactly(ofUnknownLabel, ofUnknownLabel, Code.OK);
+    }
+
+    /** Leaves the row as cluster version 1 wrote it. */
+    private void forgetRoles() {
+        var old = new Change.PutTenant(ACME.withId(state.catalog().tenants().idOf("acme")));
+        state.apply(new ChangeSet(state.version() + 1, List.of(old)), ClusterState.Observer.NONE);
     }
 
     @Test

@@ -15,6 +15,9 @@ import quire.controller.recovery.NodeHello;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.model.metadata.Address;
+import quire.model.metadata.Build;
+import quire.model.metadata.Change;
+import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Member;
 import quire.model.metadata.MetadataPosition;
@@ -37,7 +40,7 @@ class RefusedDuplicateTest {
     private final NodeRegistrar registrar = new NodeRegistrar(
             7,
             new HistoryGuard(new ClusterState(), new IdFloors(() -> 0, new SplittableRandom(1)), 1),
-            new VersionRules(new ClusterState()),
+            new VersionRules(finalised()),
             detector,
             duplicates,
             network);
@@ -69,6 +72,13 @@ class RefusedDuplicateTest {
     @Test
     void aReplacementAtAnotherAddressDoesNotWait() {
         assertThat(isRegisteredAt(new Address("new", 9092))).isTrue();
+    }
+
+    private static ClusterState finalised() {
+        var state = new ClusterState();
+        state.apply(
+                new ChangeSet(1, List.of(new Change.FinaliseVersion(Build.THIS.newest()))), ClusterState.Observer.NONE);
+        return state;
     }
 
     private void passSecond() {

@@ -21,7 +21,6 @@ import quire.model.codec.ByteWriter;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
-import quire.model.metadata.Versions;
 
 /**
  * Release 27be2b82 gave the offsets of an accepted loss to new messages. A group that committed before such a loss would skip those, so
@@ -89,14 +88,9 @@ public final class ReusedOffsets {
                 ? route.clientEpoch(row.epoch())
                 : Math.max(row.lossEpoch(), broker.cluster().lineage().era().number());
         int epoch = StoredCommits.latestEpochRead(commit.committedLeaderEpoch());
-        if (epoch > 0 && epoch < firstSafeEpoch && knowsTheQuestion(row.leader())) {
+        if (epoch > 0 && epoch < firstSafeEpoch) {
             doubts.add(new Doubt(topic, row.leader(), commit, epoch));
         }
-    }
-
-    /** Release 0.2.0 doesn't. */
-    private boolean knowsTheQuestion(int leader) {
-        return isAnsweredHere(leader) || broker.cluster().versions().newestOf(leader) > Versions.FIRST;
     }
 
     private boolean isAnsweredHere(int leader) {

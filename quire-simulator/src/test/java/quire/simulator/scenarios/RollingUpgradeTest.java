@@ -35,6 +35,22 @@ class RollingUpgradeTest {
     }
 
     @Test
+    void aLostNodeDoesNotHoldUpTheFinalisationAndReturnsOnlyOnTheNewRelease() {
+        cluster.nodes().subList(0, 3).forEach(node -> roll(node, NEXT));
+        cluster.giveNewNodes(NEXT);
+        cluster.node(3).kill();
+        cluster.node(3).declareLost();
+
+        assertThat(cluster.administer(new AdminCommand.FinaliseUpgrade()).isOk())
+                .isTrue();
+
+        assertThat(cluster.clusterVersion()).isEqualTo(NEXT.newest());
+        cluster.node(3).start();
+        cluster.healAndSettle();
+        assertThat(cluster.node(3).lastWords()).contains("the cluster is at version " + NEXT.newest());
+    }
+
+    @Test
     void controllersRestoredFromBeforeTheUpgradeLearnItsVersionFromTheNodes() {
         cluster.nodes().forEach(node -> roll(node, NEXT));
         Runnable restore = cluster.backUpControllers();
