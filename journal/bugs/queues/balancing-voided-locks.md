@@ -28,6 +28,7 @@ Only the chosen design was built.
 
 **What reading the old code showed.** A drain was skipped if no queue was active, so a worker that arrived between the leader's word and the route got a lock that the move voided. It is now skipped only if the partition has no queue.
 A request that came at the very end of the pause after a drain was vouched for, and deliveries then resumed under it. It now prolongs the pause, once.
+A dead letter that was on its way at the seal was written again by the next piece, with no fault. Every move now waits for those too (`DyingMessagesTest.moveWritesNoLetterTwice`).
 
 **Left.** If the controller takes over 1.5 s to commit a move that the leader has vouched for, or the target's leader changes in that moment, new locks may be out. Their jobs are hidden, and run twice in turn.
 A leader whose replica is being moved doesn't decline. Until an upgrade is finalised, the controller isn't told, so a hot partition with long jobs may stay in its quiet journal, and its deliveries stop for 1.9 s each minute.

@@ -32,7 +32,7 @@ public interface JournalContext {
     boolean isSetAsideWhole(OffsetRange range);
 
     /** Gives true when every part is ready. See {@link JournalPart#beforeMove}. */
-    CompletableFuture<Boolean> prepareMove(long pieceId, boolean isForBalance);
+    CompletableFuture<Boolean> prepareMove(long pieceId, JournalPart.Leaving how);
 
     /** See {@link JournalPart#beforeSeal}. */
     void prepareSeal(long pieceId);

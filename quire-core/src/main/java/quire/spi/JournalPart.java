@@ -55,18 +55,26 @@ public interface JournalPart {
     /** The metadata now routes a partition away from this journal. */
     default void onRoutedAway(Route route, boolean isLeading) {}
 
+    /** How a piece, or a whole journal, is to leave its leader. */
+    enum Leaving {
+        /** For another journal that this node leads. */
+        WITHIN_NODE,
+        /** For another node, and a part may decline. */
+        FOR_BALANCE,
+        /** For another node, whatever the parts say. */
+        FORCED
+    }
+
     /**
-     * The leader is about to let an open piece go to another node, and does so once the result is true, which it must tell within two
-     * seconds. The move may still not happen, and it may be asked for any number of times.
-     *
-     * @param isForBalance only then may a part decline
+     * The leader is about to let an open piece move, and does so once the result is true, which it must tell within two seconds. The
+     * move may still not happen, and it may be asked for any number of times.
      */
-    default CompletableFuture<Boolean> beforeMove(long pieceId, boolean isForBalance) {
+    default CompletableFuture<Boolean> beforeMove(long pieceId, Leaving how) {
         return WatchedFuture.completedFuture(true);
     }
 
     /** The same, before a planned handover of the whole journal. */
-    default CompletableFuture<Boolean> beforeHandover(boolean isForBalance) {
+    default CompletableFuture<Boolean> beforeHandover(Leaving how) {
         return WatchedFuture.completedFuture(true);
     }
 

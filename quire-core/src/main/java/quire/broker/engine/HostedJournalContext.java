@@ -8,6 +8,7 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topology;
 import quire.spi.JournalContext;
+import quire.spi.JournalPart;
 import quire.spi.ReplicaView;
 
 /** Shows a feature's part only what it may use of its journal. */
@@ -53,8 +54,8 @@ record HostedJournalContext(LocalJournal journal, Salvage salvage) implements Jo
     }
 
     @Override
-    public CompletableFuture<Boolean> prepareMove(long pieceId, boolean isForBalance) {
-        return journal.parts().beforeMove(pieceId, isForBalance);
+    public CompletableFuture<Boolean> prepareMove(long pieceId, JournalPart.Leaving how) {
+        return journal.parts().beforeMove(pieceId, how);
     }
 
     @Override

@@ -18,6 +18,7 @@ import quire.model.metadata.Topology;
 import quire.protocol.ControlMessage;
 import quire.protocol.ReplicationMessage;
 import quire.replication.ReplicationContext;
+import quire.spi.JournalPart.Leaving;
 
 /** Has one replica lead, follow or stand for election as its journal's row says, and passes events to that role. */
 public final class RoleSwitch {
@@ -209,7 +210,10 @@ public final class RoleSwitch {
 
     public void onYield(ControlMessage.Yield request) {
         if (leading != null && request.epoch() == journal.row().epoch()) {
-            leading.log().handOverTo(request.successor(), isRightfulLeader(journal.row()));
+            leading.log()
+                    .handOverTo(
+                            request.successor(),
+                            isRightfulLeader(journal.row()) ? Leaving.FOR_BALANCE : Leaving.FORCED);
             settleSoon.run();
         }
     }
@@ -317,7 +321,7 @@ public final class RoleSwitch {
         boolean offDuty =
                 topology.conditionOf(self).holdsUpCommits() ? !topology.takesWork(self) : !topology.mayLead(self);
         if (offDuty && context.hearsController() && journal.replicaSet().hasFitterMember()) {
-            role.log().handOverTo(JournalRow.NOBODY, false);
+            role.log().handOverTo(JournalRow.NOBODY, Leaving.FORCED);
         }
     }
 

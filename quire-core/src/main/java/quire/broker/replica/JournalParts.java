@@ -115,13 +115,13 @@ public final class JournalParts implements JournalPart {
     }
 
     @Override
-    public CompletableFuture<Boolean> beforeMove(long pieceId, boolean isForBalance) {
-        return allAgree(part -> part.beforeMove(pieceId, isForBalance));
+    public CompletableFuture<Boolean> beforeMove(long pieceId, Leaving how) {
+        return allAgree(part -> part.beforeMove(pieceId, how));
     }
 
     @Override
-    public CompletableFuture<Boolean> beforeHandover(boolean isForBalance) {
-        return allAgree(part -> part.beforeHandover(isForBalance));
+    public CompletableFuture<Boolean> beforeHandover(Leaving how) {
+        return allAgree(part -> part.beforeHandover(how));
     }
 
     @Override

@@ -217,12 +217,11 @@ public final class LeaderLog implements ControlLog {
         leader.sendNews();
     }
 
-    /** @param isForBalance whether a feature may decline */
-    public void handOverTo(int preferred, boolean isForBalance) {
+    public void handOverTo(int preferred, JournalPart.Leaving how) {
         if (handoverTicksLeft == 0 && !isPreparingHandover) {
             successor = preferred;
             isPreparingHandover = true;
-            var _ = parts.beforeHandover(isForBalance).thenAccept(mayGo -> {
+            var _ = parts.beforeHandover(how).thenAccept(mayGo -> {
                 isPreparingHandover = false;
                 handoverTicksLeft = mayGo ? HANDOVER_TICKS : 0;
                 settleSoon.run();

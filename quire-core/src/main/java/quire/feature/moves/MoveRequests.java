@@ -26,6 +26,7 @@ import quire.model.metadata.TopicWriters;
 import quire.partition.Partition;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
+import quire.spi.JournalPart.Leaving;
 
 /**
  * The first step of a move: the leader vouches to the controller that the piece is in its committed state. So a partition's
@@ -114,12 +115,12 @@ final class MoveRequests {
         return null;
     }
 
-    /** A move to another node first waits until the features are ready for it. A jump doesn't, since writes wait for the jump. */
+    /** A move first waits until the features are ready for it. A jump doesn't, since writes wait for the jump. */
     private void vouch(RequestMoves request) {
         List<Move> ready = new ArrayList<>();
         for (Move move : request.moves()) {
-            CompletableFuture<Boolean> mayGo = move.to() != journal.id() && !keepsLeader(move) && isMovable(move)
-                    ? journal.prepareMove(move.pieceId(), move.isForBalance())
+            CompletableFuture<Boolean> mayGo = move.to() != journal.id() && isMovable(move)
+                    ? journal.prepareMove(move.pieceId(), wayOf(move))
                     : WatchedFuture.completedFuture(true);
             if (mayGo.getNow(false)) {
                 ready.add(move);
@@ -128,6 +129,13 @@ final class MoveRequests {
             }
         }
         vouch(request.epoch(), ready);
+    }
+
+    private Leaving wayOf(Move move) {
+        if (keepsLeader(move)) {
+            return Leaving.WITHIN_NODE;
+        }
+        return move.isForBalance() ? Leaving.FOR_BALANCE : Leaving.FORCED;
     }
 
     private void vouch(int epoch, List<Move> moves) {

@@ -249,7 +249,7 @@ final class ActiveQueue {
         }
         deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
         if (committed.hasParked()) {
-            deliveries.unparkIfLettersAreWanted();
+            deliveries.parked().unparkIfLettersAreWanted(deliveries.settings());
             if (hasWorkers()) {
                 deliveries.refillFromParked(room() / 2, led.nowMillis());
             }
@@ -318,6 +318,10 @@ final class ActiveQueue {
     /** Whether another leader could take over without any worker noticing. */
     boolean isDrained() {
         return deliveries.lockedCount() == 0 && writer.isIdle();
+    }
+
+    boolean isBurying() {
+        return deadLetters != null && deadLetters.isBurying();
     }
 
     boolean hasEnded() {

@@ -61,6 +61,10 @@ final class DeadLetters {
                 : problem;
     }
 
+    boolean isBurying() {
+        return isBurying;
+    }
+
     void buryIfDue(PieceView piece) {
         // The log takes none of a tenant's entries now, but retention can free nothing until these have committed.
         if (queue.led.log().headroom() == Headroom.EXHAUSTED
@@ -68,7 +72,10 @@ final class DeadLetters {
                 && queue.committed.firstDyingOffset() < queue.overdueBefore) {
             queue.writer.writeNow();
         }
-        if (isBurying || messages.count() == 0) {
+        if (isBurying
+                || messages.count() == 0
+                || queue.led.drains.holds(piece.id())
+                || queue.led.letterDrains.holds(piece.id())) {
             return;
         }
         if (queue.led.nowMillis() < restsUntilMillis) {
@@ -115,7 +122,7 @@ final class DeadLetters {
                 .getOrDefault(false, List.of())
                 .forEach(range -> queue.deliveries.revive(range, queue.led.nowMillis()));
         if (node.mayPark()) {
-            queue.deliveries.park(byWhetherPastLimit.getOrDefault(true, List.of()));
+            queue.deliveries.parked().park(byWhetherPastLimit.getOrDefault(true, List.of()));
         }
     }
 

@@ -33,13 +33,13 @@ final class Drains {
         long untilMillis;
     }
 
-    private final LongPredicate hasNoLocks;
+    private final LongPredicate isQuiet;
     private final LongConsumer resume;
     private final Map<Long, Drain> underWay = new LinkedHashMap<>();
     private final Map<Long, Long> restsUntilMillis = new HashMap<>(0);
 
-    Drains(LongPredicate hasNoLocks, LongConsumer resume) {
-        this.hasNoLocks = hasNoLocks;
+    Drains(LongPredicate isQuiet, LongConsumer resume) {
+        this.isQuiet = isQuiet;
         this.resume = resume;
     }
 
@@ -60,7 +60,7 @@ final class Drains {
             known.isProlonged = true;
             known.untilMillis = nowMillis + LINGER_MILLIS;
         }
-        return restsUntilMillis.containsKey(pieceId) && !hasNoLocks.test(pieceId)
+        return restsUntilMillis.containsKey(pieceId) && !isQuiet.test(pieceId)
                 ? WatchedFuture.completedFuture(false)
                 : begin(pieceId, nowMillis).isDrained;
     }
@@ -97,7 +97,7 @@ final class Drains {
             }
             return;
         }
-        boolean isDrained = hasNoLocks.test(pieceId);
+        boolean isDrained = isQuiet.test(pieceId);
         if (isDrained || isOverdue) {
             drain.untilMillis = nowMillis + LINGER_MILLIS;
             if (!isDrained && drain.isOptional) {

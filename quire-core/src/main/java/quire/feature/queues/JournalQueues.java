@@ -105,10 +105,10 @@ final class JournalQueues implements JournalPart {
     }
 
     @Override
-    public CompletableFuture<Boolean> beforeMove(long pieceId, boolean isForBalance) {
+    public CompletableFuture<Boolean> beforeMove(long pieceId, Leaving how) {
         return led == null || led.committed().of(pieceId).isEmpty()
                 ? WatchedFuture.completedFuture(true)
-                : drain(led, pieceId, isForBalance);
+                : drain(led, pieceId, how);
     }
 
     @Override
@@ -119,11 +119,11 @@ final class JournalQueues implements JournalPart {
     }
 
     @Override
-    public CompletableFuture<Boolean> beforeHandover(boolean isForBalance) {
+    public CompletableFuture<Boolean> beforeHandover(Leaving how) {
         if (!(led instanceof LedQueues leaving)) {
             return WatchedFuture.completedFuture(true);
         }
-        return drain(leaving, Drains.WHOLE_JOURNAL, isForBalance).thenApply(mayGo -> {
+        return drain(leaving, Drains.WHOLE_JOURNAL, how).thenApply(mayGo -> {
             if (mayGo) {
                 leaving.saveLocks();
             }
@@ -131,8 +131,11 @@ final class JournalQueues implements JournalPart {
         });
     }
 
-    private CompletableFuture<Boolean> drain(LedQueues queues, long pieceId, boolean isForBalance) {
-        if (!isForBalance) {
+    private CompletableFuture<Boolean> drain(LedQueues queues, long pieceId, Leaving how) {
+        if (how == Leaving.WITHIN_NODE) {
+            return queues.letterDrains.force(pieceId, journal.nowMillis());
+        }
+        if (how == Leaving.FORCED) {
             return queues.drains.force(pieceId, journal.nowMillis());
         }
         return queues.drains.attempt(pieceId, journal.nowMillis()).thenApply(mayGo -> {

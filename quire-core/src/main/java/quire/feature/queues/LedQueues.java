@@ -29,8 +29,11 @@ import quire.spi.PieceView;
 final class LedQueues {
     final QueueNode node;
     final QueueBudget budget;
-    final Drains drains =
-            new Drains(this::hasNoLocks, pieceId -> queuesOf(pieceId).forEach(ActiveQueue::stir));
+    final Drains drains = new Drains(this::hasNoLocks, this::stirQueuesOf);
+
+    /** A move within the node waits only for the dead letters that are on their way, which would otherwise be written twice. */
+    final Drains letterDrains =
+            new Drains(pieceId -> queuesOf(pieceId).stream().noneMatch(ActiveQueue::isBurying), this::stirQueuesOf);
 
     private final JournalContext journal;
     private final Long2ObjectLinkedOpenHashMap<List<ActiveQueue>> byPiece = new Long2ObjectLinkedOpenHashMap<>();
@@ -137,8 +140,12 @@ final class LedQueues {
                 : byPiece.getOrDefault(pieceId, List.of());
     }
 
+    private void stirQueuesOf(long pieceId) {
+        queuesOf(pieceId).forEach(ActiveQueue::stir);
+    }
+
     private boolean hasNoLocks(long pieceId) {
-        return queuesOf(pieceId).stream().allMatch(ActiveQueue::isDrained)
+        return queuesOf(pieceId).stream().allMatch(queue -> queue.isDrained() && !queue.isBurying())
                 && !(pieceId == Drains.WHOLE_JOURNAL && node.localMoves.involves(this));
     }
 
@@ -237,6 +244,7 @@ final class LedQueues {
     void tick() {
         long nowMillis = nowMillis();
         drains.tick(nowMillis);
+        letterDrains.tick(nowMillis);
         if (log.isOpen()) {
             committed().piecesWithDying().forEach(pieceId -> activateIf(pieceId, QueueState::hasDying));
             if (parkedSettingsVersion != node.catalog().groups().version()) {

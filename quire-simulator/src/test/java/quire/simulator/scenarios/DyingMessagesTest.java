@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueMessage;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
@@ -18,6 +19,7 @@ import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
+import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 
@@ -143,6 +145,27 @@ class DyingMessagesTest extends QueueStory {
         cluster.runFor(ofSeconds(15));
 
         assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).totals()).isEqualTo(new Totals(0, 1000, 0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveWritesNoLetterTwice(boolean keepsLeader) {
+        startOn(SimulatedCluster.withNodes(4).pool(2, 2));
+        SimulatedPartition letters = createLetters();
+        cluster.healAndSettle();
+        var replies = cluster.network().hold(sent -> sent.message() instanceof QueueMessage.LettersAppended);
+        rejectTheSecond();
+        desk().leave(worker);
+        cluster.runUntil(() -> replies.size() > 0, ofSeconds(1));
+        int target = quietJournal(keepsLeader);
+
+        jobs.requestMove(target);
+        cluster.runFor(ofSeconds(1));
+        replies.deliver();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(jobs.journal()).isEqualTo(target);
+        assertThat(letters.consumeAll()).containsExactly("[1-2]");
     }
 
     private void rejectTheSecond() {

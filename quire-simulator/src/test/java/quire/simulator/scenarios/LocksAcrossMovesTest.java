@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.feature.queues.delivery.Acknowledgement.Type.ACCEPT;
 import static quire.feature.queues.delivery.Acknowledgement.Type.RENEW;
 import static quire.model.metadata.JournalKind.HOT;
-import static quire.model.metadata.JournalKind.QUIET;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -218,14 +217,5 @@ class LocksAcrossMovesTest extends QueueStory {
     private void requestBalance(int target) {
         cluster.requestMoves(List.of(Move.of(jobs.route(), target).forBalance()));
         cluster.runFor(ofMillis(500));
-    }
-
-    private int quietJournal(boolean hasSameLeader) {
-        return cluster.topology().journals().stream()
-                .filter(row -> row.kind() == QUIET && row.id() != jobs.journal())
-                .filter(row -> (row.leader() == jobs.row().leader()) == hasSameLeader)
-                .mapToInt(JournalRow::id)
-                .findFirst()
-                .orElseThrow();
     }
 }

@@ -2,6 +2,7 @@ package quire.simulator.scenarios;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quire.model.metadata.JournalKind.QUIET;
 
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import quire.feature.queues.state.Range;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Topic;
 import quire.simulator.Blueprint;
@@ -125,6 +127,15 @@ abstract class QueueStory {
         cluster.administer(
                 new AdminCommand.ConfigureTopic(jobs.topic().number(), Map.of(Topic.RETENTION_MS, "100"), List.of()));
         cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    int quietJournal(boolean hasSameLeader) {
+        return cluster.topology().journals().stream()
+                .filter(row -> row.kind() == QUIET && row.id() != jobs.journal())
+                .filter(row -> (row.leader() == jobs.row().leader()) == hasSameLeader)
+                .mapToInt(JournalRow::id)
+                .findFirst()
+                .orElseThrow();
     }
 
     Claim.Grant claim(QueueWorker by, int most) {

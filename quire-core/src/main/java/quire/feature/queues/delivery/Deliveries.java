@@ -41,7 +41,6 @@ public final class Deliveries {
     private final Locks locked = new Locks();
     private final DyingMessages dying;
     private final ParkedMessages parked;
-    private final LapsedLocks lapsed = new LapsedLocks();
     private QueueSettings settings;
     private long nextOffset;
     private Delays delays;
@@ -51,7 +50,7 @@ public final class Deliveries {
         this.changes = new PendingChanges(row);
         this.failing = new FailingMessages(changes, nowMillis);
         this.dying = new DyingMessages(changes);
-        this.parked = new ParkedMessages(changes);
+        this.parked = new ParkedMessages(changes, dying);
         this.settings = settings;
         this.nextOffset = row.nextOffset();
         this.delays = row.delays();
@@ -237,7 +236,7 @@ public final class Deliveries {
      * @param acknowledgements in order, and without overlaps
      */
     public boolean acknowledge(Object worker, List<Acknowledgement> acknowledgements, long nowMillis) {
-        lapsed.removeAllOf(worker);
+        parked.lapsed.removeAllOf(worker);
         for (Acknowledgement each : acknowledgements) {
             if (!locked.areAllHeldBy(worker, each.from(), each.to())) {
                 return false;
@@ -271,10 +270,8 @@ public final class Deliveries {
     private void retry(OffsetMap.Run<Lock> run, Failure failure, long nowMillis) {
         Range outcome = failure.outcomeOf(run, settings, nowMillis);
         change(outcome, failure.isSilent(), nowMillis);
-        if (failure == Failure.EXPIRED
-                && outcome.fate() == Fate.EXHAUSTED
-                && Failure.hasSpareAfter(outcome.deliveries(), settings)) {
-            lapsed.add(run);
+        if (failure == Failure.EXPIRED && outcome.fate() == Fate.EXHAUSTED) {
+            parked.lapsed.add(run, settings);
         }
     }
 
@@ -330,11 +327,7 @@ public final class Deliveries {
                 undo(run);
             }
         }
-        List<Range> unanswered = lapsed.removeAllOf(worker);
-        if (hasClosed && !unanswered.isEmpty() && settings.deadLetterTopic().isEmpty()) {
-            unanswered.forEach(range -> revive(range, nowMillis));
-            parked.take(unanswered).forEach(range -> makeReady(range, nowMillis));
-        }
+        parked.takeLapsedOf(worker, hasClosed, settings).forEach(range -> makeReady(range, nowMillis));
     }
 
     /** This leader has no say any more, so what is locked and not yet sent must never be. */
@@ -391,31 +384,11 @@ public final class Deliveries {
 
     /** Makes dying messages ready again, unless they were rejected. */
     public void revive(Range range, long nowMillis) {
-        for (Range part : dying.remove(range.from(), range.to())) {
-            if (part.fate() == Fate.EXHAUSTED) {
-                makeReady(part, nowMillis);
-            } else {
-                dying.add(part);
-            }
-        }
+        dying.removeExhausted(range).forEach(part -> makeReady(part, nowMillis));
     }
 
     private void makeReady(Range range, long nowMillis) {
         change(new Range(range.from(), range.to(), Fate.AVAILABLE, range.deliveries(), 0), false, nowMillis);
-    }
-
-    /** @param exhausted dying messages */
-    public void park(List<Range> exhausted) {
-        parked.addAll(exhausted.stream()
-                .flatMap(range -> dying.remove(range.from(), range.to()).stream())
-                .toList());
-    }
-
-    /** Parked messages await their letters once the group has a topic for those. */
-    public void unparkIfLettersAreWanted() {
-        if (!settings.deadLetterTopic().isEmpty()) {
-            parked.handOverTo(dying, settings);
-        }
     }
 
     /** Makes revived messages ready, if few others are: as many as there is room for, or else a few. */

@@ -43,6 +43,13 @@ public final class DyingMessages {
         return loose.remove(from, to).stream().map(DyingMessages::rangeOf).toList();
     }
 
+    /** The same, but it leaves those that were rejected. */
+    List<Range> removeExhausted(Range range) {
+        List<Range> removed = remove(range.from(), range.to());
+        removed.stream().filter(part -> part.fate() != Fate.EXHAUSTED).forEach(this::add);
+        return removed.stream().filter(part -> part.fate() == Fate.EXHAUSTED).toList();
+    }
+
     private static Range rangeOf(OffsetMap.Run<Death> run) {
         return new Range(run.from(), run.to(), run.value().fate(), run.value().deliveries(), 0);
     }

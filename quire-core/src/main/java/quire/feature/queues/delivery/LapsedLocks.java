@@ -13,8 +13,8 @@ import quire.feature.queues.state.Range;
 final class LapsedLocks {
     private final OffsetMap<Lock> lapsed = new OffsetMap<>();
 
-    void add(OffsetMap.Run<Lock> run) {
-        if (lapsed.count() < Deliveries.MAX_UNFINISHED) {
+    void add(OffsetMap.Run<Lock> run, QueueSettings settings) {
+        if (Failure.hasSpareAfter(run.value().deliveries(), settings) && lapsed.count() < Deliveries.MAX_UNFINISHED) {
             lapsed.add(run.from(), run.to(), run.value());
         }
     }

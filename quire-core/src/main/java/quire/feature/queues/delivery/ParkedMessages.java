@@ -14,11 +14,15 @@ import quire.feature.queues.state.Range;
  */
 public final class ParkedMessages {
     final BundleLine line;
+    final LapsedLocks lapsed = new LapsedLocks();
+
+    private final DyingMessages dying;
 
     /** No bundle's messages have had fewer. */
     private int fewestDeliveries;
 
-    ParkedMessages(PendingChanges changes) {
+    ParkedMessages(PendingChanges changes, DyingMessages dying) {
+        this.dying = dying;
         this.line = new BundleLine(changes, Bundle::parked);
     }
 
@@ -55,7 +59,16 @@ public final class ParkedMessages {
                 .toList();
     }
 
-    void addAll(List<Range> exhausted) {
+    /** @param exhausted dying messages */
+    public void park(List<Range> exhausted) {
+        addAll(removeFromDying(exhausted).toList());
+    }
+
+    private Stream<Range> removeFromDying(List<Range> ranges) {
+        return ranges.stream().flatMap(range -> dying.removeExhausted(range).stream());
+    }
+
+    private void addAll(List<Range> exhausted) {
         line.addAll(exhausted, Range::deliveries);
         fewestDeliveries = 0;
     }
@@ -74,13 +87,17 @@ public final class ParkedMessages {
         return taken;
     }
 
-    /** @param wanted in order */
-    List<Range> take(List<Range> wanted) {
-        return List.copyOf(line.bundles.all()).stream()
+    /** The messages that a worker gives back by leaving, whether or not they have been parked yet. See {@link LapsedLocks}. */
+    List<Range> takeLapsedOf(Object worker, boolean hasClosed, QueueSettings settings) {
+        List<Range> wanted = lapsed.removeAllOf(worker);
+        if (wanted.isEmpty() || !hasClosed || !settings.deadLetterTopic().isEmpty()) {
+            return List.of();
+        }
+        Stream<Range> fromBundles = List.copyOf(line.bundles.all()).stream()
                 .filter(bundle -> bundle.from() < wanted.getLast().to()
                         && wanted.getFirst().from() < bundle.to())
-                .flatMap(bundle -> line.takeFrom(bundle, wanted).stream())
-                .toList();
+                .flatMap(bundle -> line.takeFrom(bundle, wanted).stream());
+        return Stream.concat(removeFromDying(wanted), fromBundles).toList();
     }
 
     /** Revives those that were parked first, with no deliveries to their name, until so many are left. A repeat then changes nothing. */
@@ -99,8 +116,11 @@ public final class ParkedMessages {
         fewestDeliveries = 0;
     }
 
-    /** For a group that has been given a dead-letter topic. */
-    void handOverTo(DyingMessages dying, QueueSettings settings) {
+    /** They await their letters once the group has a topic for those. */
+    public void unparkIfLettersAreWanted(QueueSettings settings) {
+        if (settings.deadLetterTopic().isEmpty()) {
+            return;
+        }
         for (Bundle bundle : parked(settings)) {
             line.bundles.put(bundle.emptied());
             dying.line.put(bundle.asDying());
