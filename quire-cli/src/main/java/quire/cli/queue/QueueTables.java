@@ -9,7 +9,7 @@ import quire.cli.support.Table;
 /** What {@code quire queue list} and {@code describe} show. */
 final class QueueTables {
     private static final List<String> COUNTS =
-            List.of("WAITING", "IN-FLIGHT", "DELAYED", "DYING", "DEAD", "DROPPED", "EXPIRED", "PARKED", "OLDEST");
+            List.of("WAITING", "IN-FLIGHT", "DELAYED", "DYING", "DEAD", "DROPPED", "EXPIRED", "OLDEST", "PARKED");
 
     private QueueTables() {}
 
@@ -55,8 +55,8 @@ final class QueueTables {
                                 counts.dead(),
                                 counts.dropped(),
                                 counts.expired(),
-                                counts.parked(),
-                                counts.oldestSeconds() < 0 ? "" : counts.oldestSeconds() + "s"))
+                                counts.oldestSeconds() < 0 ? "" : counts.oldestSeconds() + "s",
+                                counts.parked()))
                 .toArray();
     }
 
