@@ -279,6 +279,7 @@ class RestorePlanTest {
         cluster.heal();
         cluster.node(3).kill();
         cluster.runFor(ofSeconds(20));
+        cluster.node(3).declareLost();
         cluster.runUntil(orders::isServed, ofSeconds(60));
         writeFor(5 * PERIOD_MILLIS, orders);
 
