@@ -105,6 +105,7 @@ final class CompactionWorkload implements Workload {
                     offsets.accept(row.nextOffset());
                     row.unfinished().forEach(range -> offsets.accept(range.from()));
                     row.delays().stretches().forEach(stretch -> offsets.accept(stretch.from()));
+                    row.bundles().forEach(bundle -> offsets.accept(bundle.from()));
                 })
                 .min()
                 .orElse(Long.MAX_VALUE);
