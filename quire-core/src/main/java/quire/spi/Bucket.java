@@ -17,8 +17,7 @@ public interface Bucket extends ByteRanges {
         return bytes / 64;
     }
 
-    /** @param storedMillis when the store got the object, by its own clock and perhaps in whole seconds. 0 if it doesn't tell. */
-    record Listed(String key, long sizeBytes, long storedMillis) {}
+    record Listed(String key, long sizeBytes) {}
 
     /** @param last where the next page begins, or empty at the end. A page may have no keys, though more follow. */
     record HiddenPage(List<String> keys, String last) {

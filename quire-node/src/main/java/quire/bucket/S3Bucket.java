@@ -184,12 +184,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .flatMap(page -> requireListing(page, startingWith).contents().stream())
                         .filter(object -> !object.key().endsWith("/"))
                         .limit(MAX_KEYS)
-                        .map(object -> new Listed(
-                                address.withoutPrefix(object.key()),
-                                object.size(),
-                                object.lastModified() == null
-                                        ? 0
-                                        : object.lastModified().toEpochMilli()))
+                        .map(object -> new Listed(address.withoutPrefix(object.key()), object.size()))
                         .toList());
     }
 

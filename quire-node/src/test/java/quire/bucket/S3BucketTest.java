@@ -117,8 +117,7 @@ class S3BucketTest {
         assertThat(bucket.list("", "").join())
                 .singleElement()
                 .returns(written.object().name().key(), Bucket.Listed::key)
-                .returns((long) written.object().sizeBytes(), Bucket.Listed::sizeBytes)
-                .matches(listed -> Math.abs(System.currentTimeMillis() - listed.storedMillis()) < 3_600_000);
+                .returns((long) written.object().sizeBytes(), Bucket.Listed::sizeBytes);
     }
 
     @Test

@@ -26,13 +26,8 @@ import quire.model.metadata.Route;
 import quire.spi.BucketSettings;
 
 /** What is left of a cluster that has lost every disk. Its objects lie under a prefix of their own, beside those of its predecessors. */
-record Remains(
-        Map<String, byte[]> objects,
-        Map<String, Long> storedMillis,
-        long clusterId,
-        String prefix,
-        long wallMillis,
-        BucketSettings settings) {
+record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long wallMillis, BucketSettings settings) {
+
     static final String OLD_PREFIXES = "old-";
     private static final Duration LIMIT = ofSeconds(100);
 
@@ -43,15 +38,14 @@ record Remains(
         String prefix = OLD_PREFIXES + cluster.blueprint.clusterId + "/";
         return new Remains(
                 under(prefix, cluster.bucket().objects()),
-                under(prefix, cluster.bucket().storedMillis()),
                 cluster.blueprint.clusterId,
                 prefix,
                 cluster.wallMillis(),
                 requireNonNull(cluster.blueprint.bucket));
     }
 
-    private static <T> Map<String, T> under(String prefix, Map<String, T> byKey) {
-        Map<String, T> moved = new TreeMap<>();
+    private static Map<String, byte[]> under(String prefix, Map<String, byte[]> byKey) {
+        Map<String, byte[]> moved = new TreeMap<>();
         byKey.forEach((key, value) -> moved.put(key.startsWith(OLD_PREFIXES) ? key : prefix + key, value));
         return moved;
     }
@@ -67,7 +61,7 @@ record Remains(
         SimulatedCluster cluster = blueprint.start();
         cluster.setWallClock(Instant.ofEpochMilli(wallMillis).minus(cluster.elapsed()));
         cluster.bucket().objects().putAll(objects);
-        cluster.bucket().storedMillis().putAll(storedMillis);
+
         return cluster;
     }
 

@@ -73,7 +73,7 @@ public final class SimulatedCluster {
         RandomStream chance = world.stream("bucket");
         this.bucket = new SimulatedBucket(
                 chance, call -> world.after(chance.between(leastBucketMicros, mostBucketMicros), call));
-        bucket.setClock(this::wallMillis);
+
         this.bucketWatch = new BucketWatch(this);
         for (int i = 0; i < blueprint.nodes; i++) {
             addNode();

@@ -65,12 +65,8 @@ class TakeOverTest {
         Remains remains = Remains.of(first);
         SimulatedCluster trial = restore(first);
         Remains otherId = new Remains(
-                remains.objects(),
-                remains.storedMillis(),
-                remains.clusterId() + 1,
-                prefix,
-                remains.wallMillis(),
-                remains.settings());
+                remains.objects(), remains.clusterId() + 1, prefix, remains.wallMillis(), remains.settings());
+
         SimulatedCluster production = remains.restore(
                         otherId.successor(-2), OptionalLong.empty(), false, UnaryOperator.identity())
                 .cluster();

@@ -23,8 +23,7 @@ record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {
     public CompletableFuture<List<Listed>> list(String startingWith, String after) {
         return store.list(prefix + startingWith, prefix + after)
                 .thenApply(page -> page.stream()
-                        .map(each -> new Listed(
-                                each.key().substring(prefix.length()), each.sizeBytes(), each.storedMillis()))
+                        .map(each -> new Listed(each.key().substring(prefix.length()), each.sizeBytes()))
                         .toList());
     }
 

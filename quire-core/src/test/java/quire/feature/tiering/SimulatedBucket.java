@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -50,7 +49,6 @@ public final class SimulatedBucket implements Bucket {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final NavigableMap<String, byte[]> hidden = new TreeMap<>();
     private final Map<String, byte[]> everPut = new TreeMap<>();
-    private final Map<String, Long> storedMillis = new TreeMap<>();
     private final List<Runnable> latePuts = new ArrayList<>();
     private final Map<Fault, Double> faults = new EnumMap<>(Fault.class);
     private Consumer<String> beforeChanging = _ -> {};
@@ -59,7 +57,7 @@ public final class SimulatedBucket implements Bucket {
     private Predicate<String> refused = _ -> false;
     private Predicate<String> undeletable = _ -> false;
     private Predicate<String> denied = _ -> false;
-    private LongSupplier clock = () -> 0;
+
     private boolean refusesVersions;
     private long gets;
     private long puts;
@@ -120,16 +118,6 @@ public final class SimulatedBucket implements Bucket {
         return objects;
     }
 
-    /** Listings then tell when each object was stored, in whole seconds. */
-    public void setClock(LongSupplier wallMillis) {
-        clock = wallMillis;
-    }
-
-    /** By key, and the bucket's own too. */
-    public Map<String, Long> storedMillis() {
-        return storedMillis;
-    }
-
     /** It hears of each key that is asked to be written or deleted. */
     public void beforeChanging(Consumer<String> listener) {
         beforeChanging = listener;
@@ -167,19 +155,14 @@ public final class SimulatedBucket implements Bucket {
                 throw new BucketException(Reason.UNAVAILABLE, "refused");
             }
             if (strikes(Fault.LATE_PUT)) {
-                latePuts.add(() -> store(key, whole.array()));
+                latePuts.add(() -> objects.put(key, whole.array()));
                 throw new BucketException(Reason.UNAVAILABLE, "timed out");
             }
             if (!strikes(Fault.PUT_FORGOTTEN)) {
-                store(key, whole.array());
+                objects.put(key, whole.array());
             }
             return null;
         });
-    }
-
-    private void store(String key, byte[] bytes) {
-        objects.put(key, bytes);
-        storedMillis.put(key, clock.getAsLong() / 1000 * 1000);
     }
 
     @Override
@@ -214,8 +197,7 @@ public final class SimulatedBucket implements Bucket {
         return call(() -> objects.tailMap(after, false).entrySet().stream()
                 .filter(object -> object.getKey().startsWith(startingWith) && !strikes(Fault.KEY_UNLISTED))
                 .limit(MAX_KEYS)
-                .map(object -> new Listed(
-                        object.getKey(), object.getValue().length, storedMillis.getOrDefault(object.getKey(), 0L)))
+                .map(object -> new Listed(object.getKey(), object.getValue().length))
                 .toList());
     }
 

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.DeletionGuard;
 import quire.feature.tiering.bucket.Failures;
@@ -54,19 +53,11 @@ public final class BackupFolder {
 
     /** The newest first. */
     public CompletableFuture<List<BackupName>> list() {
-        return list((_, _) -> {});
-    }
-
-    /** @param storedTimes hears each one's {@link Bucket.Listed#storedMillis} */
-    CompletableFuture<List<BackupName>> list(ObjLongConsumer<BackupName> storedTimes) {
         return listAll(bucket, folder).thenApply(all -> {
             List<BackupName> names = new ArrayList<>();
             for (Bucket.Listed each : all) {
                 BackupName.parse(each.key().substring(folder.length()), each.sizeBytes())
-                        .ifPresent(name -> {
-                            names.add(name);
-                            storedTimes.accept(name, each.storedMillis());
-                        });
+                        .ifPresent(names::add);
             }
             return names;
         });
