@@ -22,8 +22,8 @@ import quire.model.entry.Aborts;
 
 /** The batches that hold one loan's messages, gathered a read at a time. One thread has it at a time. */
 final class LoanRecords {
-    /** A batch of this size is cut down if most of it is other workers'. */
-    private static final int LARGE_BATCH_BYTES = 64 << 10;
+    /** A batch of this size is cut down if most of it is other workers'. A tenant pays for all that is sent, at each delivery. */
+    private static final int LARGE_BATCH_BYTES = 4 << 10;
 
     final PartitionRef partition;
     final Location.Here here;

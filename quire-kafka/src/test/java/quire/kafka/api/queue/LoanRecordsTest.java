@@ -40,6 +40,25 @@ class LoanRecordsTest {
         }
     }
 
+    /** Or a worker that takes one job at a time would pay for the whole batch each time. */
+    @Test
+    void aWorkerPaysForItsOwnMessagesOfABatchOfTheUsualSize() {
+        try (var broker = new InMemoryBroker(9092)) {
+            LoanRecords loan = lendThreeMessages(broker);
+            var records =
+                    Collections.nCopies(15, new SimpleRecord(new byte[1000])).toArray(SimpleRecord[]::new);
+
+            loan.take(
+                    0,
+                    Unpooled.wrappedBuffer(
+                            MemoryRecords.withRecords(Compression.NONE, records).buffer()),
+                    Aborts.NONE);
+
+            assertThat(loan.costBytes()).isBetween(3000L, 3200L);
+            loan.release();
+        }
+    }
+
     private static LoanRecords lendThreeMessages(InMemoryBroker broker) {
         Topic topic = broker.createTopic("acme.jobs", 1);
         Route route = broker.cluster().catalog().routeOf(topic, 0);
