@@ -3,7 +3,6 @@ package quire.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +25,6 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Acl;
 import quire.model.metadata.Change;
 import quire.model.metadata.Login;
@@ -133,9 +131,6 @@ class StaleAclsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The node hangs up, which kafkajs takes for a wrong password",
-            withExceptions = UncheckedIOException.class)
     void aLoginThatTheNodeHasYetToHearOfIsAcceptedOnTheSameConnection() throws IOException {
         try (var node = new SecureServer();
                 RawClient app = node.connect()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -23,6 +25,7 @@ import quire.model.metadata.Change;
 import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Topic;
+import quire.security.Scram;
 import quire.security.Verifier;
 
 /** A node that has been paused or cut off knows the logins as they were, and learns better only by a sync. */
@@ -99,10 +102,37 @@ class StaleLoginTest {
         end(Ending.NEW_PASSWORD);
         sync.complete(true);
 
-        assertThat(stranger.isClosedByServer()).isTrue();
-        try (RawClient again = node.connect()) {
-            assertThat(SecureServer.logIn(again, "acme", "a newer password")).isEqualTo(Errors.NONE);
-        }
+        assertThat(stranger.receive(SaslAuthenticateResponseData.class).errorCode())
+                .isZero();
+    }
+
+    /** kafkajs would take a hang-up for a wrong password, and stop. */
+    @Test
+    void aChallengeHasTheSaltOfAPasswordThatTheSyncBrings() {
+        SecureServer.choose(stranger, Scram.SHA_256.mechanism());
+        stranger.send(new SaslAuthenticateRequestData().setAuthBytes("n,,n=acme,r=nonce".getBytes(UTF_8)));
+        awaitSync();
+        end(Ending.NEW_PASSWORD);
+        sync.complete(true);
+
+        Login login = requireNonNull(broker.cluster().catalog().tenants().login("acme"));
+        byte[] salt = Verifier.decode(login.verifier())
+                .find(Scram.SHA_256)
+                .orElseThrow()
+                .salt();
+        assertThat(new String(
+                        stranger.receive(SaslAuthenticateResponseData.class).authBytes(), UTF_8))
+                .contains(",s=" + Base64.getEncoder().encodeToString(salt));
+    }
+
+    @Test
+    void aChallengeNeedsNoController() {
+        sync.complete(false);
+        SecureServer.choose(stranger, Scram.SHA_256.mechanism());
+        stranger.send(new SaslAuthenticateRequestData().setAuthBytes("n,,n=acme,r=nonce".getBytes(UTF_8)));
+
+        assertThat(stranger.receive(SaslAuthenticateResponseData.class).errorCode())
+                .isZero();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -21,6 +22,7 @@ import quire.kafka.net.Codec;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.quota.RecentRefusals;
+import quire.model.WatchedFuture;
 import quire.model.metadata.Login;
 import quire.security.Audit;
 import quire.security.Logins;
@@ -48,6 +50,12 @@ final class SaslSession implements ClientSession {
     private boolean bare;
     private boolean gone;
     private boolean wasSpared;
+
+    /** What the next step of the login waits for. */
+    private CompletableFuture<?> catchingUp = WatchedFuture.completedFuture(null);
+
+    /** A message that may be judged once more, if a sync changes the login that it names. */
+    private @Nullable String repeatable;
 
     SaslSession(
             SaslGate saslGate, UnauthenticatedConnection stranger, InetAddress from, ConnectionAllowance allowance) {
@@ -134,6 +142,9 @@ final class SaslSession implements ClientSession {
         } else {
             conversation = new ScramExchange(
                     mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, saslGate.logins, from);
+            // A challenge with an old or a made-up salt can't be taken back. All wait, or the time would show which
+            // logins exist.
+            catchingUp = saslGate.locator.sync();
         }
 
         bare = error == Errors.NONE && request.version() == 0;
@@ -157,7 +168,13 @@ final class SaslSession implements ClientSession {
             refuse(request, Errors.ILLEGAL_SASL_STATE, "A connection logs in once, after a SaslHandshake.");
             return;
         }
-        request.giveUpIfFails(stranger.work(() -> current.next(message))
+        repeatable = current instanceof SaslExchange.Plain ? message : null;
+        judge(current, message, request);
+    }
+
+    private void judge(SaslExchange current, String message, InFlightRequest request) {
+        request.giveUpIfFails(catchingUp
+                .thenComposeAsync(_ -> stranger.work(() -> current.next(message)), request.loop())
                 .exceptionally(_ -> SaslExchange.MALFORMED)
                 .thenAcceptAsync(step -> take(step, request), request.loop()));
     }
@@ -197,6 +214,9 @@ final class SaslSession implements ClientSession {
                                     tellTenant(known, Errors.SASL_AUTHENTICATION_FAILED.name(), message);
                                 }
                                 refuse(request, Errors.SASL_AUTHENTICATION_FAILED, message);
+                            } else if (synced && conversation != null && repeatable instanceof String again) {
+                                repeatable = null;
+                                judge(conversation, again, request);
                             } else {
                                 hangUp(request);
                             }
@@ -223,6 +243,7 @@ final class SaslSession implements ClientSession {
         }
         stranger.recognise();
         conversation = null;
+        repeatable = null;
         login = accepted;
         caller = known;
         return true;
