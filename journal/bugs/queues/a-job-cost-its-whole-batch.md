@@ -1,5 +1,5 @@
 # A job cost its whole batch
-<!-- index: Queues | a worker that took one job at a time was throttled far below its quota -->
+<!-- index: Consumer groups and queues | a worker that took one job at a time was throttled far below its quota -->
 
 **Found by** an independent test of the console: reading 3 MB with `quire queue consume` left 2,018 refusals "over its quota bytes-out".
 

@@ -19,13 +19,18 @@ import quire.spi.JournalStateMachine.Scope;
  * One journal's totals for each payer, and how they changed in each of its latest hours.
  *
  * <pre>
- * totals   a list of structures: a Balance, then the open hour's Traffic and growth (8)
+ * totals   a list of structures: a Balance, then the open hour's Traffic and growth (8), then its retirement (8) and generation (4) unless both are 0
  * hours    the open hour (4), how many have been dropped (8), the serial of the first that follows (8), a list of LedgerHour
  * </pre>
  */
 final class Balances {
     /** If the archive takes none for two weeks, further hours are merged, so that memory stays bounded and no usage is lost. */
     static final int MOST_HOURS_KEPT = 14 * 24;
+
+    /** In place of a retirement. */
+    private static final long IN_USE = 0;
+
+    private static final long FORGOTTEN = -1;
 
     /** Changed in place, so that a batch allocates nothing. */
     private static final class Counts {
@@ -64,6 +69,12 @@ final class Balances {
 
         private boolean isChanged;
 
+        /** How many hours the journal had begun when this was retired. None of its rows is in that hour or a later one. */
+        private long retirement = IN_USE;
+
+        /** How many payers have been forgotten under its number. One that returns there must not get its old pieces back. */
+        private int generation;
+
         private Total(int number, Payer payer) {
             this.number = number;
             this.payer = payer;
@@ -72,19 +83,19 @@ final class Balances {
         void addBatch(int bytesIn, int storedBytes) {
             ever.add(bytesIn, 0, 0, storedBytes);
             open().add(bytesIn, 0, 0, storedBytes);
-            noteChange();
+            noteUse();
         }
 
         void add(Traffic more, long moreStored) {
             ever.add(more, moreStored);
             open().add(more, moreStored);
-            noteChange();
+            noteUse();
         }
 
         /** For traffic of long ago, which must not show in the present hour. */
         void addEarlier(Traffic more) {
             ever.add(more, 0);
-            noteChange();
+            noteUse();
         }
 
         /** Its restored pieces will count as growth, though they were stored before. */
@@ -99,6 +110,24 @@ final class Balances {
                 active.set(number);
             }
             return inOpenHour;
+        }
+
+        boolean isForgotten() {
+            return retirement == FORGOTTEN;
+        }
+
+        private boolean mayRetire() {
+            return retirement == IN_USE && ever.stored == 0 && (inOpenHour == null || inOpenHour.isZero());
+        }
+
+        /** Its number is used again, so no hour that is still here may have a row of it. */
+        private boolean hasExpired(long keptHours) {
+            return retirement > IN_USE && firstSerial + 1 >= retirement && hoursBegun() - retirement >= keptHours;
+        }
+
+        private void noteUse() {
+            retirement = IN_USE;
+            noteChange();
         }
 
         private void noteChange() {
@@ -117,14 +146,20 @@ final class Balances {
             out.struct(toBalance(), Balance::write)
                     .struct(lately.traffic(), Traffic::write)
                     .int64(lately.stored);
+            if (retirement != IN_USE || generation != 0) {
+                out.int64(retirement).int32(generation);
+            }
         }
     }
 
+    /** A forgotten payer's place stays, until a new one takes it. */
     private final List<Total> byNumber = new ArrayList<>();
+
     /** The latest of each name. Every charge is looked up, and a tree would miss the cache at each level. */
     private final Map<String, Total> byName = new HashMap<>();
 
     private final BitSet active = new BitSet();
+    private final BitSet vacant = new BitSet();
     private final BitSet changed = new BitSet();
     private final List<LedgerHour> closed = new ArrayList<>();
     private int openHour = LedgerHour.UNKNOWN;
@@ -132,16 +167,77 @@ final class Balances {
     private long firstUnwrittenSerial;
 
     Total of(Payer payer) {
-        for (Total known = byName.get(payer.tenant()); known != null; known = known.namesake) {
-            if (known.payer.tenantId() == payer.tenantId()) {
-                return known;
-            }
+        if (find(payer) instanceof Total known) {
+            return known;
         }
-        var added = new Total(byNumber.size(), payer);
-        byNumber.add(added);
-        added.namesake = byName.put(payer.tenant(), added);
+        Total added = put(vacant.isEmpty() ? byNumber.size() : vacant.nextSetBit(0), payer);
         added.noteChange();
         return added;
+    }
+
+    private @Nullable Total find(Payer payer) {
+        Total known = byName.get(payer.tenant());
+        while (known != null && known.payer.tenantId() != payer.tenantId()) {
+            known = known.namesake;
+        }
+        return known;
+    }
+
+    /** In a place that is vacant, or new. */
+    private Total put(int number, Payer payer) {
+        var added = new Total(number, payer);
+        if (number == byNumber.size()) {
+            byNumber.add(added);
+        } else {
+            added.generation = byNumber.set(number, added).generation;
+        }
+        vacant.clear(number);
+        added.namesake = byName.put(payer.tenant(), added);
+        return added;
+    }
+
+    private long hoursBegun() {
+        return firstSerial + closed.size() + 1;
+    }
+
+    /** Those among the payers that are gone for which {@link #retire} would do something. It visits them all. */
+    List<Payer> dueToRetire(Predicate<Payer> isGone, long keptHours) {
+        return byNumber.stream()
+                .filter(total -> (total.mayRetire() || total.hasExpired(keptHours)) && isGone.test(total.payer))
+                .map(total -> total.payer)
+                .toList();
+    }
+
+    /** See {@link UsageEntry.RetirePayers}. */
+    void retire(Payer payer, long keptHours) {
+        if (!(find(payer) instanceof Total total)) {
+            return;
+        }
+        if (total.mayRetire()) {
+            total.retirement = hoursBegun();
+            total.noteChange();
+        } else if (total.hasExpired(keptHours)) {
+            forget(total).noteChange();
+        }
+    }
+
+    /** Returns what stands in its place, which has no name. */
+    private Total forget(Total total) {
+        String name = total.payer.tenant();
+        if (total.equals(byName.get(name))) {
+            byName.compute(name, (_, _) -> total.namesake);
+        }
+        for (Total later = byName.get(name); later != null; later = later.namesake) {
+            later.namesake = total.equals(later.namesake) ? total.namesake : later.namesake;
+        }
+        total.retirement = FORGOTTEN;
+        var place = new Total(total.number, Payer.NOBODY);
+        place.retirement = FORGOTTEN;
+        place.generation = total.generation + 1;
+        byNumber.set(total.number, place);
+        vacant.set(total.number);
+        active.clear(total.number);
+        return place;
     }
 
     Total numbered(int number) {
@@ -210,7 +306,7 @@ final class Balances {
                 ? Stream.iterate(byName.get(name), Objects::nonNull, total -> total.namesake)
                         .toList()
                 : byNumber.stream()
-                        .filter(total -> isTenantWanted.test(total.payer.tenant()))
+                        .filter(total -> !total.isForgotten() && isTenantWanted.test(total.payer.tenant()))
                         .toList();
         return new LedgerExtract(
                 journal,
@@ -250,14 +346,28 @@ final class Balances {
         forgetChanges();
     }
 
-    /** They come in the order of their numbers, so a new one gets the number that it had. */
+    /** They come in the order of their numbers. A number's payer may have changed since the section before. */
     private Total readTotal(ByteReader in) {
         Balance balance = in.struct(Balance::read);
-        Total total = of(balance.payer());
-        total.ever = new Counts();
-        total.ever.add(balance.traffic(), balance.storedBytes());
         var lately = new Counts();
         lately.add(in.struct(Traffic::read), in.int64());
+        long retirement = in.int64();
+        int generation = in.int32();
+
+        Total total = balance.number() == byNumber.size() ? null : numbered(balance.number());
+        if (total != null && total.generation != generation) {
+            total = forget(total);
+        }
+        if (total == null || total.isForgotten()) {
+            total = put(balance.number(), balance.payer());
+        }
+        if (retirement == FORGOTTEN) {
+            total = forget(total);
+        }
+        total.retirement = retirement;
+        total.generation = generation;
+        total.ever = new Counts();
+        total.ever.add(balance.traffic(), balance.storedBytes());
         total.inOpenHour = lately.isZero() ? null : lately;
         active.set(total.number, !lately.isZero());
         return total;

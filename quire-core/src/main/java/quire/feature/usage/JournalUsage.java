@@ -46,7 +46,7 @@ final class JournalUsage implements JournalPart {
     @Override
     public void onLeadershipStarted(ControlLog log) {
         led = log;
-        hours = new HourKeeper(journal.id(), log);
+        hours = new HourKeeper(journal.id(), log, node.cluster());
     }
 
     @Override

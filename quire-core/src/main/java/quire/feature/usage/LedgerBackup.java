@@ -50,6 +50,10 @@ final class LedgerBackup {
         LedgerExtract part = entry.part();
         for (Balance old : part.balances()) {
             Balances.Total total = balances.of(old.payer());
+            while (newNumbers.size() < old.number()) {
+                // A forgotten payer's, of which no hour has a row.
+                newNumbers.add(-1);
+            }
             newNumbers.add(total.number);
             total.restore(old);
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 import quire.model.entry.FeaturePayload;
 
 /** The entries of the {@link UsageLedger}. Each may be appended any number of times, in any order, and counts once at most. */
@@ -91,6 +92,21 @@ public sealed interface UsageEntry extends FeaturePayload {
         }
     }
 
+    /**
+     * These payers' tenants are gone. Each that stores nothing is retired, or is forgotten if it has been retired, with no usage
+     * since, while the journal closed so many hours.
+     */
+    @Since(3)
+    record RetirePayers(long keptHours, List<Payer> payers) implements UsageEntry {
+        @Override
+        public int fieldBytes() {
+            return 12
+                    + payers.stream()
+                            .mapToInt(payer -> 16 + payer.tenant().length())
+                            .sum();
+        }
+    }
+
     /** A part of a backup. Parts count only in the order of their numbers, from 0. */
     record Restored(int number, LedgerExtract part) implements UsageEntry {
         @Override
@@ -113,5 +129,10 @@ public sealed interface UsageEntry extends FeaturePayload {
                     85,
                     Restored.class,
                     (m, out) -> out.int32(m.number()).struct(m.part(), LedgerExtract::write),
-                    in -> new Restored(in.int32(), in.struct(LedgerExtract::read)));
+                    in -> new Restored(in.int32(), in.struct(LedgerExtract::read)))
+            .add(
+                    86,
+                    RetirePayers.class,
+                    (m, out) -> out.int64(m.keptHours()).structs(m.payers(), Payer::write),
+                    in -> new RetirePayers(in.int64(), in.structs(Payer::read)));
 }

@@ -45,7 +45,7 @@ public final class UsageLedger implements JournalStateMachine {
 
     private static final class BilledPiece {
         /** Null for groups' records, archives of producers, and cleaned copies that aren't swapped in yet. */
-        final Balances.@Nullable Total payer;
+        private final Balances.@Nullable Total payer;
 
         long storedBytes;
 
@@ -57,8 +57,14 @@ public final class UsageLedger implements JournalStateMachine {
             this.storedBytes = storedBytes;
         }
 
+        /** An empty piece can outlast its payer. Its next batch is then given another. */
+        Balances.@Nullable Total payer() {
+            return payer == null || payer.isForgotten() ? null : payer;
+        }
+
         void write(ByteWriter out) {
-            out.int32(payer == null ? NO_PAYER : payer.number).int64(storedBytes);
+            out.int32(payer() instanceof Balances.Total total ? total.number : NO_PAYER)
+                    .int64(storedBytes);
         }
     }
 
@@ -93,6 +99,8 @@ public final class UsageLedger implements JournalStateMachine {
                 carried.merge(copy, charge -> balances.of(charge.payer()).addEarlier(charge.traffic()));
             case UsageEntry.StartHour(int hour) -> balances.startHour(hour);
             case UsageEntry.DropHours(long beforeSerial) -> balances.dropHoursBefore(beforeSerial);
+            case UsageEntry.RetirePayers(long keptHours, List<Payer> payers) ->
+                payers.forEach(payer -> balances.retire(payer, keptHours));
             case UsageEntry.Restored part -> backup.apply(part);
             case Payload.SwapInCopies swap ->
                 swap.copies()
@@ -105,7 +113,7 @@ public final class UsageLedger implements JournalStateMachine {
     /** Without a row, the copy waits for the leader to name its payer. */
     private void billLike(long pieceId, long copyId) {
         if (sizeOfPiece.applyAsLong(copyId) > 0 && pieces.get(pieceId) instanceof BilledPiece piece) {
-            assign(copyId, piece.payer);
+            assign(copyId, piece.payer());
         } else {
             forget(copyId);
         }
@@ -120,8 +128,8 @@ public final class UsageLedger implements JournalStateMachine {
                 piece.notedAtCheckpoint = checkpoints;
                 pieces.noteChange(pieceId);
             }
-            if (piece.payer != null) {
-                piece.payer.addBatch(header.isMarker() ? 0 : sizeBytes, sizeBytes);
+            if (piece.payer() instanceof Balances.Total payer) {
+                payer.addBatch(header.isMarker() ? 0 : sizeBytes, sizeBytes);
             }
         } else if (PieceIds.isAnnex(pieceId)) {
             assign(pieceId, null);
@@ -156,8 +164,8 @@ public final class UsageLedger implements JournalStateMachine {
             piece.storedBytes = storedBytes;
             bytesInRows += growth;
             pieces.noteChange(pieceId);
-            if (piece.payer != null) {
-                piece.payer.add(Traffic.NONE, growth);
+            if (piece.payer() instanceof Balances.Total payer) {
+                payer.add(Traffic.NONE, growth);
             }
         }
     }
@@ -167,7 +175,7 @@ public final class UsageLedger implements JournalStateMachine {
         if (!(pieces.get(pieceId) instanceof BilledPiece piece)) {
             return null;
         }
-        return piece.payer == null ? Payer.NOBODY : piece.payer.payer;
+        return piece.payer() instanceof Balances.Total total ? total.payer : Payer.NOBODY;
     }
 
     /** If the journal holds more, some piece has no row: it was restored, or is from an earlier release. */

@@ -15,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.usage.UsageEntry.BillPiece;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageEntry.Report;
@@ -29,6 +28,7 @@ import quire.spi.JournalStateMachine.Scope;
 
 class UsageLedgerTest {
     private static final Payer ACME = new Payer("acme", 7);
+    private static final Payer LASTING = new Payer("shop", 8);
     private static final List<Charge> ONE_REQUEST = List.of(new Charge(ACME, new Traffic(0, 0, 1)));
 
     private final Map<Long, Long> sizes = new HashMap<>();
@@ -87,17 +87,111 @@ class UsageLedgerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A deleted tenant's totals are kept nowhere else", withExceptions = AssertionError.class)
-    void aPayerWhoseHoursHaveAllBeenArchivedTakesNoMemory() {
+    void aDeletedPayerWhoseHoursHaveAllExpiredTakesNoMemory() {
+        var retire = new UsageEntry.RetirePayers(3, List.of(ACME));
         apply(new UsageEntry.StartHour(1));
         apply(new BillPiece(1, ACME));
         write(1, 100);
         ledger.onDeleted(1, 0);
+        passHours(2, 3);
+        apply(retire);
 
-        apply(new UsageEntry.StartHour(24 * 500));
-        apply(new UsageEntry.DropHours(1));
+        // A clock that jumps passes only one hour.
+        passHours(24 * 500, 24 * 500 + 2);
+        apply(new UsageEntry.DropHours(3));
+        apply(retire);
+        assertThat(charges()).contains(new Charge(ACME, new Traffic(100, 0, 0)));
 
-        assertThat(charges()).isEmpty();
+        passHours(24 * 500 + 2, 24 * 500 + 3);
+        apply(retire);
+        assertThat(charges()).extracting(Charge::payer).containsExactly(LASTING);
+    }
+
+    @Test
+    void aPayerIsKeptWhileItStoresAnythingOrHasARowInTheLedger() {
+        var retire = new UsageEntry.RetirePayers(0, List.of(ACME));
+        apply(new UsageEntry.StartHour(1));
+        apply(new BillPiece(1, ACME));
+        write(1, 100);
+        passHours(2, 4);
+        apply(new UsageEntry.DropHours(2));
+        List.of(retire, retire).forEach(this::apply);
+        assertThat(charges()).extracting(Charge::payer).contains(ACME);
+
+        ledger.onDeleted(1, 0);
+        passHours(4, 6);
+        List.of(retire, retire).forEach(this::apply);
+        assertThat(charges()).extracting(Charge::payer).contains(ACME);
+
+        apply(new UsageEntry.DropHours(4));
+        apply(retire);
+        assertThat(charges()).extracting(Charge::payer).doesNotContain(ACME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void tenantsThatComeAndGoReuseTheirPlacesAndEveryCopyAgrees(long seed) {
+        var random = new Random(seed);
+        List<byte[]> sections = new ArrayList<>(List.of(written(Scope.WHOLE)));
+        List<Payer> payers = new ArrayList<>();
+        for (int hour = 1; hour <= 200; hour++) {
+            apply(new UsageEntry.StartHour(hour));
+            // Some are namesakes, some come back, and some leave an empty piece behind.
+            payers.add(
+                    random.nextInt(5) == 0 && hour > 1
+                            ? payers.get(random.nextInt(payers.size()))
+                            : new Payer("t" + random.nextInt(4), hour));
+            long piece = random.nextInt(30);
+            sizes.remove(piece);
+            apply(new BillPiece(piece, payers.getLast()));
+            write(piece, hour);
+            sizes.remove(piece);
+            ledger.onTrimmed(piece, 0);
+            apply(new UsageEntry.DropHours(hour - 3));
+            apply(new UsageEntry.RetirePayers(random.nextInt(6), payers));
+            if (random.nextInt(7) == 0) {
+                sections.add(written(Scope.CHANGED));
+                assertThat(hours(hour - 1, hour + 1, List.of()).stream()
+                                .mapToLong(bill -> bill.bytesIn()[1])
+                                .sum())
+                        .isEqualTo(hour);
+                assertCopiesAgree(sections);
+            }
+        }
+
+        assertThat(everything().balances()).allMatch(balance -> balance.number() < 12);
+    }
+
+    private void assertCopiesAgree(List<byte[]> sections) {
+        UsageLedger restarted = newLedger();
+        sections.forEach(section -> restarted.read(new ByteReader(section)));
+        UsageLedger copied = newLedger();
+        copied.read(new ByteReader(written(Scope.WHOLE)));
+        assertThat(List.of(restarted, copied)).allSatisfy(other -> {
+            assertThat(other.extract(0, _ -> true)).isEqualTo(everything());
+            assertThat(other.balances.dueToRetire(_ -> true, 2)).isEqualTo(ledger.balances.dueToRetire(_ -> true, 2));
+            assertThat(other.extract(0, new OneTenant("t1")).balances())
+                    .containsExactlyInAnyOrderElementsOf(
+                            ledger.extract(0, "t1"::equals).balances());
+            assertThat(LongStream.range(0, 30).mapToObj(other::payerOf))
+                    .containsExactlyElementsOf(
+                            LongStream.range(0, 30).mapToObj(ledger::payerOf).toList());
+        });
+        var next = new Payer("next", 1);
+        assertThat(restarted.balances.of(next).number).isEqualTo(copied.balances.of(next).number);
+        UsageLedger restored = newLedger();
+        ledger.entriesForBackup().forEach(part -> restored.apply(new Entry(0, 1, 0, part)));
+        assertThat(restored.extract(0, _ -> true).balances().stream().map(Balance::toCharge))
+                .isEqualTo(charges());
+    }
+
+    /** Begins each, and has another tenant use it, since only such hours count. */
+    private void passHours(int first, int end) {
+        apply(new BillPiece(2, LASTING));
+        for (int hour = first; hour < end; hour++) {
+            apply(new UsageEntry.StartHour(hour));
+            write(2, 1);
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import quire.feature.usage.HourlyBills;
 import quire.feature.usage.LedgerHour;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
+import quire.feature.usage.UsageArchive;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.feature.usage.UsageMessage.ReportSaved;
 import quire.feature.usage.UsageMessage.SaveReport;
@@ -139,6 +141,67 @@ class BillingTest {
         return Bills.statementOf(cluster).balances().stream()
                 .mapToLong(Balance::storedBytes)
                 .sum();
+    }
+
+    @Test
+    void aDeletedTenantsTotalsLastAsLongAsHoursDoAndAnIdleOnesForGood() {
+        // The checker knows only clients' batches.
+        cluster.createTopic(
+                        Topic.USAGE, UsageArchive.PARTITIONS, Map.of(Topic.RETENTION_MS, "" + 60 * LedgerHour.MILLIS))
+                .forEach(SimulatedPartition::forfeitPromises);
+        var hour = new AtomicInteger(500_000);
+        Runnable giveClocks = () -> cluster.nodes()
+                .forEach(node -> cluster.await(Bills.ask(node, usage -> {
+                    usage.keepHoursWith(Bills.hostWith(() -> hour.get() * LedgerHour.MILLIS));
+                    return CompletableFuture.completedFuture(true);
+                })));
+        IntConsumer passHours = count -> IntStream.range(0, count).forEach(_ -> {
+            hour.incrementAndGet();
+            cluster.runFor(ofSeconds(3));
+            cluster.await(Bills.countAndSave(cluster.node(3), ONE_REQUEST));
+        });
+        giveClocks.run();
+        for (String name : List.of("gone", "idle")) {
+            cluster.administer(new TenantCommand.Create(Tenant.unlisted(name), 400));
+            long id = cluster.activeController()
+                    .broker()
+                    .cluster()
+                    .catalog()
+                    .tenants()
+                    .idOf(name)
+                    .value();
+            cluster.await(Bills.countAndSave(
+                    cluster.node(3), List.of(new Charge(new Payer(name, id), new Traffic(0, 0, 1)))));
+        }
+        cluster.administer(new TenantCommand.Delete("gone", false));
+
+        passHours.accept(60);
+        assertThat(Bills.of(cluster)).containsKeys("gone", "idle");
+
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        cluster.healAndSettle();
+        giveClocks.run();
+        passHours.accept(50);
+        assertThat(Bills.of(cluster)).containsOnlyKeys("acme", "idle");
+        assertThat(bill().requests()).isEqualTo(110);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its row keeps a later tenant of that name from its groups",
+            withExceptions = AssertionError.class)
+    void aDeletedTenantLeavesNothingInTheCatalog() {
+        cluster.administer(new TenantCommand.Create(Tenant.unlisted("gone"), 400));
+        cluster.administer(new TenantCommand.Delete("gone", false));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.activeController()
+                        .broker()
+                        .cluster()
+                        .catalog()
+                        .tenants()
+                        .row("gone"))
+                .isNull();
     }
 
     @ParameterizedTest
