@@ -20,8 +20,12 @@ Such a request, in a version that an old Sarama sends, now gets epoch 1 instead 
 | Refuse it if the first messages are alike | A kafkajs that sends equal messages offers that sequence for ever |
 | Store only B | kafkajs's second A is lost |
 
-**What is left.** A kafkajs with its own client id and `timeout: 10000` is treated as on Kafka, by the nodes that it hasn't greeted. The rule about the timeout stays for a Sarama that got its id from 0.2.0.
+**Third fix.** The rule about the timeout took a kafkajs with its own client id and `timeout: 10000` for Sarama. It was only needed for a Sarama that had its id from 0.2.0. Outside transactions kafkajs's epoch is always 0,
+with or without idempotence, and Sarama's is -1 or at least 1, so the epoch now decides. Any client that hasn't greeted, and asks with a timeout of 0, gets epoch 1.
 
-**Tests.** `ProduceTest.aClientWithSaramasTimeout…` and `anOldSaramaWithItsOwnClientId…`. `kafkajsWithItsOwnClientId…` shows what is left, and is expected to fail.
+[A patch](sarama-was-taken-for-kafkajs.patch) would have given kafkajs an epoch of its own, 16,384. It lost: a 0.3.0 node takes any raised epoch for Sarama's, and producers that got 0 before the upgrade would have lost their
+protection just as the nodes restart.
 
-**Drafted, but never built.** [A patch](sarama-was-taken-for-kafkajs.patch) gives kafkajs an epoch of its own, 16,384. It would also go to any other client that asks in the same words, and covers only idempotent kafkajs.
+**What is left.** A coordinator chooses a transaction's epoch. There a client with its own id and a timeout of 10 s is held to its sequences, as on Kafka, by the nodes that it hasn't greeted.
+
+**Tests.** `ProduceTest.kafkajsWithItsOwnClientId…`, `anOldSaramaWithItsOwnClientId…` and `inATransaction…`.

@@ -29,6 +29,8 @@ import quire.kafka.auth.AccessPolicy;
 import quire.kafka.auth.SaslGate;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.UnadvertisedBrokers;
+import quire.kafka.compat.BrokerRenaming;
+import quire.kafka.compat.LeaderChanges;
 import quire.kafka.net.ApiRoute;
 import quire.kafka.net.ApiRoutes;
 import quire.kafka.net.ClientPort;
@@ -84,13 +86,18 @@ public final class KafkaServer implements AutoCloseable {
         TopicAdmin topics = new TopicAdmin(locator, config);
         FetchApi fetch = new FetchApi(locator, port.loops(), config.limits().sessionBytes());
 
+        var leaderChanges = new LeaderChanges(broker, System::nanoTime);
+        broker.listen(leaderChanges);
+        var renaming = new BrokerRenaming(
+                leaderChanges, address -> tls == null || tls.folder().showsClientsMapped(address));
+
         List<ApiSpec> apis = new ArrayList<>(groupApis);
-        apis.add(ProduceApi.spec(locator));
+        apis.add(ProduceApi.spec(locator, renaming));
         apis.add(fetch.spec());
         if (!groupApis.isEmpty()) {
             apis.addAll(new ShareApis(locator, accounts, fetch.allowance()).specs());
         }
-        apis.add(MetadataApi.spec(locator, topics));
+        apis.add(MetadataApi.spec(locator, topics, renaming));
         apis.add(TopicPagesApi.spec(locator));
         apis.add(ProducerIdApi.spec(broker));
         apis.addAll(new ClusterApis(locator, quorum).specs());

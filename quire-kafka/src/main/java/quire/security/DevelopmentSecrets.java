@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,9 +20,8 @@ public final class DevelopmentSecrets {
 
     private DevelopmentSecrets() {}
 
-    /** Makes an authority and one certificate for localhost and these addresses, and throws the authority's key away. */
+    /** Makes an authority and one certificate for localhost and these IPv4 addresses, and throws the authority's key away. */
     public static void makeCertificates(Path folder, String... addresses) throws IOException {
-        String more = Stream.of(addresses).map(address -> ",ip:" + address).collect(Collectors.joining());
         Files.createDirectories(folder);
         Path scratch = Files.createTempDirectory("quire-keys");
         Path file = scratch.resolve("keys.p12");
@@ -29,8 +29,8 @@ public final class DevelopmentSecrets {
             generate(file, "-alias ca -dname CN=quire-development-authority -ext bc:c -ext ku:c=keyCertSign");
             generate(
                     file,
-                    "-alias node -signer ca -dname CN=quire-node -ext eku=serverAuth,clientAuth -ext san=dns:localhost,ip:127.0.0.1"
-                            + more);
+                    "-alias node -signer ca -dname CN=quire-node -ext eku=serverAuth,clientAuth -ext "
+                            + alternativeNames(addresses));
             KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
             byte[] key = store.getKey("node", STORE_PASSWORD.toCharArray()).getEncoded();
             Secrets.writePrivately(folder.resolve(Secrets.NODE_KEY), Pem.encode("PRIVATE KEY", key));
@@ -46,6 +46,17 @@ public final class DevelopmentSecrets {
             Files.deleteIfExists(file);
             Files.delete(scratch);
         }
+    }
+
+    /** In DER, since keytool can't otherwise be given the addresses' IPv6 forms, which kafkajs is sent to. */
+    private static String alternativeNames(String... addresses) {
+        String names = "8209" + HexFormat.of().formatHex("localhost".getBytes(UTF_8))
+                + Stream.concat(Stream.of("127.0.0.1"), Stream.of(addresses))
+                        .map(address -> HostNames.encode(address) + HostNames.encodeMapped(address))
+                        .collect(Collectors.joining());
+        int bytes = names.length() / 2;
+        String length = bytes < 0x80 ? "%02x" : bytes < 0x100 ? "81%02x" : "82%04x";
+        return HostNames.ALTERNATIVE_NAMES + "=30" + length.formatted(bytes) + names;
     }
 
     private static void generate(Path store, String options) throws IOException {

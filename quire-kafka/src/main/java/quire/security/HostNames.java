@@ -5,6 +5,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -14,7 +15,25 @@ public final class HostNames {
     private static final int DNS_NAME = 2;
     private static final int IP_ADDRESS = 7;
 
+    /** The id of the extension that lists a certificate's names. */
+    static final String ALTERNATIVE_NAMES = "2.5.29.17";
+
     private HostNames() {}
+
+    /** An IPv4 address as an item of that list, in DER and hex. */
+    static String encode(String address) {
+        return "8704" + HexFormat.of().formatHex(NetUtil.createByteArrayFromIpAddressString(address));
+    }
+
+    /** The same for its IPv6 form, {@code ::ffff:ADDRESS}. The JDK neither writes that, nor tells it from the other. */
+    static String encodeMapped(String address) {
+        return "8710" + "00".repeat(10) + "ffff" + encode(address).substring(4);
+    }
+
+    static boolean namesMapped(X509Certificate certificate, String address) {
+        return certificate.getExtensionValue(ALTERNATIVE_NAMES) instanceof byte[] names
+                && HexFormat.of().formatHex(names).contains(encodeMapped(address));
+    }
 
     public static boolean names(X509Certificate certificate, String host) {
         try {

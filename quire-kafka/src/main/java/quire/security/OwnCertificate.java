@@ -89,6 +89,10 @@ final class OwnCertificate {
         return HostNames.names(chain.getFirst(), host);
     }
 
+    boolean namesMapped(String address) {
+        return HostNames.namesMapped(chain.getFirst(), address);
+    }
+
     boolean suitsBoringSsl() {
         return BoringSslEngines.takes(chain.getFirst().getPublicKey());
     }

@@ -156,6 +156,11 @@ public final class SecurityFolder {
         return certificates.shown().stream().anyMatch(own -> own.names(otherHost));
     }
 
+    /** Whether the certificate that Kafka clients are shown names this IPv4 address in its IPv6 form too. */
+    public boolean showsClientsMapped(String address) {
+        return certificates.forClients().namesMapped(address);
+    }
+
     /** What a Kafka client of this cluster should trust, as PEM. */
     public String trustedByClients() {
         return Pem.encode(Stream.of(Secrets.AUTHORITIES, Secrets.PUBLIC_CHAIN)

@@ -43,8 +43,8 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Broker;
 import quire.broker.ServingState;
 import quire.model.Outcome;
@@ -386,28 +386,35 @@ class ProduceTest {
         assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
     }
 
+    /** Nothing else tells them apart there. */
     @Test
-    void aClientWithSaramasTimeoutIsTakenForKafkajsOnlyIfItHasGreetedLikeIt() {
-        client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(10_000), 7);
+    void inATransactionAClientWithSaramasTimeoutIsTakenForKafkajsOnlyIfItHasGreetedLikeIt() {
+        var records =
+                MemoryRecords.withTransactionalRecords(Compression.NONE, 0, (short) 0, 0, Requests.records("paid"));
+        records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(0));
+        var request =
+                produce(ORDERS, 0, records).setTransactionalId("acme.payer").setTimeoutMs(10_000);
+        client.send(request, 7);
         Requests.outcome(client);
         assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
 
         client.send(new ApiVersionsRequestData(), 2);
         client.receive(ApiVersionsResponseData.class);
-        client.send(produce(ORDERS, 0, ofKafkajs(1)).setTimeoutMs(10_000), 7);
+        client.send(request, 7);
         Requests.outcome(client);
         assertThat(node.broker.lastRetry.style().reusesSequences()).isTrue();
     }
 
-    @Test
-    void anOldSaramaWithItsOwnClientIdAndTimeoutIsNotTakenForKafkajs() {
-        client.send(new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(0), 1);
+    @ParameterizedTest
+    @CsvSource({"1, 5000", "1, 10000", "4, 10000"})
+    void anOldSaramaWithItsOwnClientIdIsNotTakenForKafkajs(int version, int timeoutMillis) {
+        client.send(new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(0), version);
         var granted = client.receive(InitProducerIdResponseData.class);
         var records = MemoryRecords.withIdempotentRecords(
                 Compression.NONE, granted.producerId(), granted.producerEpoch(), 0, Requests.records("paid"));
         records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(0));
 
-        client.send(produce(ORDERS, 0, records).setTimeoutMs(5_000), 7);
+        client.send(produce(ORDERS, 0, records).setTimeoutMs(timeoutMillis), 7);
         Requests.outcome(client);
 
         assertThat(node.broker.lastRetry.style().reusesSequences()).isFalse();
@@ -449,9 +456,6 @@ class ProduceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Until it greets, its requests are just like Sarama's",
-            withExceptions = AssertionError.class)
     void kafkajsWithItsOwnClientIdAndSaramasTimeoutMayReuseSequencesWithoutGreeting() {
         client.send(produce(ORDERS, 0, ofKafkajs(0)).setTimeoutMs(10_000), 7);
         Requests.outcome(client);

@@ -14,8 +14,6 @@ public enum ClientProfile {
     RENAMED_LIBRDKAFKA,
     KAFKAJS,
     SARAMA,
-    /** Nothing tells which, so only what holds for both applies. */
-    KAFKAJS_OR_SARAMA,
     BENCH,
     OTHER;
 
@@ -29,7 +27,8 @@ public enum ClientProfile {
     /**
      * kafkajs doesn't name itself, so it is told by its versions, and by its batch as it was sent: Java puts -1 as the
      * leader epoch, and some others as the largest timestamp. It greets only one node, and its client id is the application's.
-     * Sarama at its default version sends the same, and never greets, so it is told by its {@linkplain #firstEpoch epoch}, or else by its other defaults.
+     * Sarama at its default version sends the same, and never greets, so it is told by its producer epoch. Outside transactions kafkajs's is always 0.
+     * Sarama's is {@linkplain #firstEpoch higher}, or -1 without idempotence.
      */
     public static ClientProfile ofProducer(InFlightRequest request, int timeoutMillis, BatchBytes batch) {
         ClientSoftware software = request.software();
@@ -47,29 +46,38 @@ public enum ClientProfile {
         if (hasNoLeaderEpoch && software.writesLikeLibrdkafka(request.version())) {
             return RENAMED_LIBRDKAFKA;
         }
-        boolean hasRaisedEpoch = hasNoLeaderEpoch && batch.producerEpoch() > 0 && !batch.isTransactional();
-        if (software.isSarama(clientId) || (!software.hasGreeted() && hasRaisedEpoch)) {
+        if (software.isSarama(clientId)
+                || (!software.hasGreeted() && hasNoLeaderEpoch && hasSaramasEpoch(batch, timeoutMillis))) {
             return SARAMA;
         }
         boolean isKafkajs = request.version() == KAFKAJS_PRODUCE_VERSION
                 && software.mayBeKafkajs()
                 && hasNoLeaderEpoch
-                && !hasRaisedEpoch
+                && (batch.producerEpoch() <= 0 || batch.isTransactional())
                 && (batch.maxTimestamp() >= 0 || batch.baseTimestamp() < 0);
-        boolean mayBeSarama =
-                !software.hasGreeted() && timeoutMillis == SARAMA_TIMEOUT_MILLIS && !clientId.equals("kafkajs");
-        if (!isKafkajs) {
-            return OTHER;
-        }
-        return mayBeSarama ? KAFKAJS_OR_SARAMA : KAFKAJS;
+        // A coordinator chooses a transaction's epoch, so only the defaults are left to tell the two apart.
+        boolean mayBeSarama = isKafkajs
+                && batch.isTransactional()
+                && !software.hasGreeted()
+                && timeoutMillis == SARAMA_TIMEOUT_MILLIS
+                && !clientId.equals("kafkajs");
+        return isKafkajs && !mayBeSarama ? KAFKAJS : OTHER;
+    }
+
+    /** Other old clients put -1 too, and like kafkajs they retry each batch alone. */
+    private static boolean hasSaramasEpoch(BatchBytes batch, int timeoutMillis) {
+        return batch.producerEpoch() < 0
+                ? timeoutMillis == SARAMA_TIMEOUT_MILLIS
+                : batch.producerEpoch() > 0 && !batch.isTransactional();
     }
 
     /**
      * For a producer without transactions. kafkajs keeps the epoch that it is given, and names a timeout when it asks, which Sarama
      * doesn't. So an old Sarama is given one that kafkajs never has, and every node then knows it by its batches.
      */
-    public static short firstEpoch(InitProducerIdRequestData request, short version) {
-        return (short) (version <= LAST_INIT_OF_OLD_SARAMA && request.transactionTimeoutMs() == 0 ? 1 : 0);
+    public static short firstEpoch(ClientSoftware software, InitProducerIdRequestData request, short version) {
+        boolean mayBeOldSarama = version <= LAST_INIT_OF_OLD_SARAMA || !software.hasGreeted();
+        return (short) (mayBeOldSarama && request.transactionTimeoutMs() == 0 ? 1 : 0);
     }
 
     /** Only Java's client and librdkafka are known to keep a batch's timestamps for its retries. */

@@ -1,8 +1,10 @@
 package quire.kafka.compat;
 
+import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /**
@@ -35,6 +37,8 @@ public final class ClientSoftware {
 
     private static final int FIRST_SELF_THROTTLING_PRODUCE = 6;
     private static final int KAFKAJS_END_TRANSACTION = 1;
+    private static final int KAFKAJS_METADATA = 6;
+    private static final int KAFKAJS_FIND_COORDINATOR = 2;
 
     /** librdkafka's writes carry its {@code request.timeout.ms}, but it gives them up only after its {@code socket.timeout.ms}. */
     private static final int LIBRDKAFKA_REQUEST_MILLIS = 30_000;
@@ -118,6 +122,30 @@ public final class ClientSoftware {
         return name == Name.JAVA
                 || (name == Name.LIBRDKAFKA && request.apiKey() != ApiKeys.SHARE_FETCH)
                 || isBench(request.clientId());
+    }
+
+    /** Whether a Metadata request may be kafkajs's, which needs {@link BrokerRenaming}. That does no harm to a look-alike. */
+    boolean skipsAnsweredBrokers(RequestHeader metadata) {
+        return mayBeKafkajs() && metadata.apiVersion() == KAFKAJS_METADATA && !isSarama(metadata.clientId());
+    }
+
+    /** Whether the request shows that, if the client is kafkajs, the connection is a producer's. Its consumers have their own. */
+    public boolean showsKafkajsProducer(RequestHeader request, ByteBuffer body) {
+        return mayBeKafkajs()
+                && switch (request.apiKey()) {
+                    case PRODUCE,
+                            INIT_PRODUCER_ID,
+                            ADD_PARTITIONS_TO_TXN,
+                            ADD_OFFSETS_TO_TXN,
+                            TXN_OFFSET_COMMIT,
+                            END_TXN -> true;
+                    // It asks any node before each step of a transaction. The kind of coordinator is the last field.
+                    case FIND_COORDINATOR ->
+                        request.apiVersion() == KAFKAJS_FIND_COORDINATOR
+                                && body.hasRemaining()
+                                && body.get(body.limit() - 1) == CoordinatorType.TRANSACTION.id();
+                    default -> false;
+                };
     }
 
     boolean isBench(String clientId) {

@@ -65,6 +65,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final Throttle throttle;
     volatile ClientSoftware software = ClientSoftware.UNGREETED;
 
+    volatile boolean servesKafkajsProducer;
+
+    /** For as long as no other request comes. */
+    volatile int idleLimitSeconds = Integer.MAX_VALUE;
+
     /** Whether it has written to or read from a journal. */
     boolean wasServed;
 
@@ -393,6 +398,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Asked once a second. */
     boolean isOverdue() {
-        return session.mustLeave(hasAnsweredAll()) || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share);
+        return session.mustLeave(hasAnsweredAll())
+                || stalls.isOverdue(progress == Progress.NEEDS_BYTES, share, idleLimitSeconds);
     }
 }

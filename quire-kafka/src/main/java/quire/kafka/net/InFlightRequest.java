@@ -183,6 +183,16 @@ public final class InFlightRequest {
         return connection.software;
     }
 
+    /** See {@link ClientSoftware#showsKafkajsProducer}. Any thread may call this. */
+    public boolean isFromKafkajsProducer() {
+        return connection.servesKafkajsProducer;
+    }
+
+    /** Unless another request comes first. Any thread may call this. */
+    public void closeIfIdleFor(int seconds) {
+        connection.idleLimitSeconds = seconds;
+    }
+
     void noteGreeting(String name, String release) {
         connection.software = new ClientSoftware(version(), name, release);
     }

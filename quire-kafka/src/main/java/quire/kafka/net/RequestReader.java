@@ -157,6 +157,12 @@ final class RequestReader {
         connection.session.beforeRequest();
         ByteBuffer frame = buffer.frame();
         RequestHeader header = connection.session.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
+        if (!connection.servesKafkajsProducer && connection.software.showsKafkajsProducer(header, frame)) {
+            connection.servesKafkajsProducer = true;
+        }
+        if (connection.idleLimitSeconds != Integer.MAX_VALUE) {
+            connection.idleLimitSeconds = Integer.MAX_VALUE;
+        }
         RequestCost measured = Objects.requireNonNull(cost);
         buffer.skipFrame();
         InFlightRequest request =

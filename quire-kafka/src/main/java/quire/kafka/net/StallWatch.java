@@ -63,7 +63,7 @@ final class StallWatch {
     }
 
     /** Asked once a second. */
-    boolean isOverdue(boolean needsBytes, Share share) {
+    boolean isOverdue(boolean needsBytes, Share share, int idleLimitSeconds) {
         long stall = loop.config.limits().stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
         if (responses.secondsSlowerThan(LEAST_BYTES_PER_SECOND) > stall
@@ -73,7 +73,10 @@ final class StallWatch {
         long waited = loop.seconds() - waitingSinceSeconds;
         if (buffer.size() == 0) {
             return responses.isEmpty()
-                    && waited > loop.config.limits().idleTimeout().toSeconds()
+                    && waited
+                            > Math.min(
+                                    idleLimitSeconds,
+                                    loop.config.limits().idleTimeout().toSeconds())
                     && !reader.expectsSilence();
         }
         boolean inTheWay = reader.holdsMemoryThatOthersAwait();

@@ -7,6 +7,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import quire.broker.Resends;
 import quire.kafka.api.produce.unsequenced.UnsequencedWrites;
 import quire.kafka.cluster.PartitionLocator;
+import quire.kafka.compat.BrokerRenaming;
 import quire.kafka.compat.RefusalMemory;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
@@ -30,13 +31,19 @@ public final class ProduceApi implements Endpoint {
 
     private final PartitionLocator locator;
     private final ProducerSession session;
+    private final BrokerRenaming renaming;
 
-    private ProduceApi(PartitionLocator locator, Resends.Room room, UnsequencedWrites.Factory unsequenced) {
+    private ProduceApi(
+            PartitionLocator locator,
+            Resends.Room room,
+            UnsequencedWrites.Factory unsequenced,
+            BrokerRenaming renaming) {
+        this.renaming = renaming;
         this.locator = locator;
         session = new ProducerSession(room, unsequenced, locator);
     }
 
-    public static ApiSpec spec(PartitionLocator locator) {
+    public static ApiSpec spec(PartitionLocator locator, BrokerRenaming renaming) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
         UnsequencedWrites.Factory unsequenced = UnsequencedWrites.start(locator);
         return ApiSpec.perConnection(
@@ -46,7 +53,10 @@ public final class ProduceApi implements Endpoint {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
                 (_, caller) -> new ProduceApi(
-                        locator.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), unsequenced));
+                        locator.namedBy(caller, AclOperation.WRITE),
+                        memory.of(caller.tenant()),
+                        unsequenced,
+                        renaming));
     }
 
     @Override
@@ -74,7 +84,9 @@ public final class ProduceApi implements Endpoint {
     }
 
     private ProduceCall prepare(InFlightRequest request, ByteBuffer body) {
-        return new ProduceCall(request, request.parse(new ProduceRequestData(), body), locator, session);
+        var call = new ProduceCall(request, request.parse(new ProduceRequestData(), body), locator, session);
+        renaming.noteWrite(request, call.client());
+        return call;
     }
 
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */

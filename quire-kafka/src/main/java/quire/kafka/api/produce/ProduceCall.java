@@ -97,6 +97,10 @@ final class ProduceCall {
         dispatcher = new BatchDispatcher(inFlight, locator, session, writes, timeoutMillis, transaction);
     }
 
+    ClientProfile client() {
+        return writes.isEmpty() ? ClientProfile.OTHER : writes.getFirst().client;
+    }
+
     void start() {
         writes.forEach(write -> write.noteArrival(session.resends));
         session.started();

@@ -40,7 +40,10 @@ public final class ProducerIdApi {
                 OnDisconnect.SKIP,
                 (context, request) -> request.transactionalId() != null
                         ? new TransactionApis(broker).initProducer(context, request)
-                        : start(broker, context.caller(), ClientProfile.firstEpoch(request, context.version())));
+                        : start(
+                                broker,
+                                context.caller(),
+                                ClientProfile.firstEpoch(context.clientSoftware(), request, context.version())));
     }
 
     private static CompletableFuture<InitProducerIdResponseData> start(Broker broker, Caller caller, short epoch) {

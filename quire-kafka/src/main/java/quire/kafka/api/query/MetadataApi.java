@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.api.admin.TopicAdmin;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.compat.BrokerRenaming;
 import quire.kafka.compat.FragileClients;
 import quire.kafka.names.TopicNames;
 import quire.kafka.net.Endpoint;
@@ -37,19 +38,21 @@ public final class MetadataApi implements Endpoint {
 
     private final PartitionLocator locator;
     private final TopicAdmin admin;
+    private final BrokerRenaming renaming;
 
-    private MetadataApi(PartitionLocator locator, TopicAdmin admin) {
+    private MetadataApi(PartitionLocator locator, TopicAdmin admin, BrokerRenaming renaming) {
         this.locator = locator;
         this.admin = admin;
+        this.renaming = renaming;
     }
 
-    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin) {
+    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin, BrokerRenaming renaming) {
         return ApiSpec.perConnection(
                 ApiKeys.METADATA,
                 NameFields.of("topics.name"),
                 Cost.ofSurvey(MAX_FRAME_BYTES, Cost.Reply.OPEN_ENDED),
                 OnDisconnect.SKIP,
-                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin));
+                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin, renaming));
     }
 
     @Override
@@ -164,7 +167,9 @@ public final class MetadataApi implements Endpoint {
                 reply.addMissing(wanted.get(i), errorFor(wanted.get(i), request, certain), inFlight.version());
             }
         }
-        return WatchedFuture.completedFuture(reply.response());
+        MetadataResponseData response = reply.response();
+        renaming.apply(inFlight, response.brokers(), found, reply.routing());
+        return WatchedFuture.completedFuture(response);
     }
 
     private Errors errorFor(MetadataRequestTopic missing, MetadataRequestData request, boolean certain) {

@@ -14,6 +14,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.NamelessTopics;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Routing;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
 
@@ -52,6 +53,10 @@ final class MetadataReply {
     MetadataResponseData response() {
         nameless.restore();
         return response;
+    }
+
+    Routing routing() {
+        return rows.routing;
     }
 
     void add(Topic topic) {

@@ -21,13 +21,15 @@ import quire.model.metadata.Topology;
  */
 final class PartitionRows {
     private final Broker broker;
+    final Routing routing;
+
     private final Topology topology;
     private final RouteTable routes;
     private final Int2ObjectMap<MetadataResponsePartition> byJournal = new Int2ObjectOpenHashMap<>();
 
     /** The topics must have been read from the catalog already, so that the topology has all their journals. */
     PartitionRows(Broker broker) {
-        Routing routing = broker.cluster().routing();
+        routing = broker.cluster().routing();
         this.broker = broker;
         topology = routing.topology();
         routes = routing.routes();
