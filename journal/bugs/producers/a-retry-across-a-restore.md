@@ -1,5 +1,5 @@
 # A retry across a restore was stored twice
-<!-- index: Producers | backups now have producers' rows, cut to the saved messages -->
+<!-- index: Producers | backups have producers' rows, and a retry whose row is missing is refused -->
 
 **Found by** a reading of the manual, which said only that sequence numbers aren't restored.
 
@@ -29,7 +29,38 @@ So gaps don't say what was lost. The rows would have to be cut once, by a new ki
 
 **Cost.** Up to 160 bytes in a manifest for each row of the journal's table, which keeps a producer for a day. That is at most 2 MB for each GiB of heap. An hour could fill the table too, but rarely did.
 
-**What remains.** A retry is stored twice if its partition has moved since its batch, if its producer had been archived, after a day's silence or for lack of room, or if over 8,192 remembered producers wrote to its partition. Giving up a damaged archive has the same effect.
+**What that left.** A retry was stored twice if its partition had moved since its batch, if its producer had been archived, or if over 8,192 remembered producers wrote to its partition. Giving up a damaged archive had the same effect.
 Saving the archives was not tried. A row names its archives by their journals' positions, which a restore doesn't keep, and a superseding row may lie in a journal whose backup is older.
 
-**Tests.** `RetryAfterARestoreTest`. Its `aRetryOfABatchFromBeforeAMove…` and `aForgottenProducersRetry…` are expected to fail. `aProducerIsStillKnown…` and `aRetryOfABatchThatTheEarlier…` fail with the patch.
+## Failing closed
+
+Saving more rows had failed twice, so a batch that nothing can judge is now refused. That takes an id from before the restore, no row, and either a client that stamps its retries afresh, or a first timestamp that isn't above all that were restored.
+A search of the archives that meets a gap applies the same rule, with the ranges that it couldn't read. That needs no new state.
+
+| The timestamp to compare with | Verdict |
+|---|---|
+| The partition's latest | It rises with others' writes, so an honest producer in a busy partition would keep failing |
+| One for the cluster, or the time of the restore | One tenant's future timestamp refuses everybody, or its own retry gets through |
+| That of the listed pieces below the jump | Retention drops them, perhaps seconds after the restore |
+| **One for each restored piece, kept beside its archives' ranges** | Chosen. It moves and expires as they do, for about 130 bytes of heap by the objects' sizes |
+
+The backup's own counter of ids may be older than its journals, so the end of the restore records which ids are old. A restore therefore needs cluster version 3, which any new cluster has.
+
+| The error | Verdict |
+|---|---|
+| `OUT_OF_ORDER_SEQUENCE_NUMBER`, `UNKNOWN_PRODUCER_ID` | Java sends the batch again under a new epoch |
+| `DUPLICATE_SEQUENCE_NUMBER` | It confirms what may be lost |
+| A validation error | Those promise that nothing was appended |
+| **`UNKNOWN_SERVER_ERROR`, with a message** | Chosen |
+
+Three cases came from thinking through what clients do after that error.
+
+- Java and librdkafka begin a new epoch, and send their later batches again. So the rule goes by the id alone.
+- librdkafka does that in its other partitions too, where a restored row would take the new epoch for new messages. So a row that hasn't changed since the restore answers only for its own epoch.
+- It may also put fresh messages behind the old ones in one batch. So the first timestamp decides, and not the highest.
+
+A transactional producer keeps its id when it restarts, so an archive that was given up counts only against a transaction that began before that archive's last message. After a restore it gets a new id.
+
+**Cost.** A producer without a row is also refused a batch that the restore had lost, which used to be stored. It is told, and nothing is confirmed wrongly. Clients that stamp afresh must restart.
+
+**Tests.** `RetryAfterARestoreTest`, `DamagedArchiveTest` and `SequencerTest`. Each schedule that restores a cluster repeats its producers' last restored batches. `aProducerIsStillKnown…` and `aRetryOfABatchThatTheEarlier…` fail with the patch above.

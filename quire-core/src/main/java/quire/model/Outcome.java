@@ -5,6 +5,8 @@ public enum Outcome {
     OK,
     /** The batch repeats one that is committed, but whose offset can no longer be found. */
     ALREADY_STORED,
+    /** The batch may repeat a committed one, and what could tell is lost. It isn't appended now, and a retry gets the same. */
+    MAY_BE_STORED,
     /** This node doesn't lead the journal, or has stopped leading it. A batch may have been appended all the same. */
     NOT_LEADER,
     /** The journal can't commit just now, or the batch is early. Nothing was appended. */

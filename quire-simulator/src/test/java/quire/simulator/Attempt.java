@@ -63,6 +63,9 @@ public final class Attempt {
     /** The one to which its node had the partition routed. */
     final int piece;
 
+    /** Its first message's. It is left out where a client would change it, since the checksum here doesn't cover it. */
+    long baseTimestamp;
+
     boolean committed;
 
     @Nullable
@@ -89,6 +92,7 @@ public final class Attempt {
                 .putInt(17, content.text().hashCode())
                 .put(22, (byte) (content.transaction() == null ? 0 : 0x10))
                 .putInt(23, content.records() - 1)
+                .putLong(27, baseTimestamp)
                 .putLong(35, stampedAt / World.MILLI)
                 .putLong(43, content.producerId())
                 .putShort(51, (short) content.producerEpoch())

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.PieceListing;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.write.Timetable;
+import quire.model.Outcome;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.SavedPiece;
 import quire.model.metadata.AdminCommand;
@@ -159,6 +160,11 @@ final class BackupWorkload implements Workload {
         world.note(() -> "PHASE restored, and said to be complete up to " + completeAt / 1e6);
         Map<Long, NavigableMap<Long, KeyedRecord>> read = readAll(restored.cluster());
         held.forEach(each -> check(each, read.getOrDefault(each.partition().id(), new TreeMap<>()), completeAt));
+        held.stream()
+                .filter(each -> read.containsKey(each.partition().id()))
+                .forEach(each -> retryLatestBatches(
+                        each.partition(),
+                        restored.cluster().partition(each.partition().id())));
         if (random.chance(0.3)) {
             loseTheMapsAndTakeOver(restored.cluster(), read);
         }
@@ -214,6 +220,27 @@ final class BackupWorkload implements Workload {
             }
             world.reach(
                     read.containsKey(record.offset()) ? Situation.MESSAGES_RESTORED : Situation.CLEANED_COPY_RESTORED);
+        }
+    }
+
+    /** As if their answers had been lost with the old cluster. Whether or not the backup has a producer's row, nothing is stored. */
+    private void retryLatestBatches(SimulatedPartition old, SimulatedPartition restored) {
+        restored.takeProducersOf(old);
+        Set<Long> before = Remains.readAll(restored).keySet();
+        Map<Long, Attempt.Content> latest = new TreeMap<>();
+        before.stream()
+                .map(offset -> old.history.attemptAt(offset))
+                .filter(attempt -> attempt.baseTimestamp > 0)
+                .forEach(attempt -> latest.put(attempt.content.producerId(), attempt.content));
+        for (Attempt.Content content : latest.values()) {
+            // The first may be refused as early.
+            restored.produce(content).awaitOutcome();
+            world.reachIf(
+                    restored.produce(content).awaitOutcome() == Outcome.MAY_BE_STORED,
+                    Situation.RETRY_REFUSED_AFTER_A_RESTORE);
+        }
+        if (!before.containsAll(Remains.readAll(restored).keySet())) {
+            throw world.violation("a retry was stored twice in the restored %s", old);
         }
     }
 

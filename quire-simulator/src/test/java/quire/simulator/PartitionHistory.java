@@ -91,6 +91,10 @@ final class PartitionHistory {
         return batches.floorEntry(offset).getValue().committedAt();
     }
 
+    Attempt attemptAt(long offset) {
+        return batches.floorEntry(offset).getValue().attempt();
+    }
+
     long sentAt(long offset) {
         return batches.floorEntry(offset).getValue().attempt().sentAt;
     }

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Outcome;
 import quire.spi.BucketSettings;
 
@@ -39,23 +38,77 @@ class RetryAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A manifest names only the batches that it saves itself",
-            withExceptions = AssertionError.class)
     void aRetryOfABatchFromBeforeAMoveIsNotStoredAgain() {
         oldOrders.produce(batch(0)).awaitAcknowledged();
         moveOrders();
         old.runFor(ofSeconds(30));
         SimulatedPartition orders = restore();
 
-        deliver(orders, 0);
+        assertItIsRefusedForGood(orders, batch(0));
 
         assertThat(Remains.readAll(orders)).hasSize(1);
     }
 
+    private SimulatedPartition restoreWithoutTheRow() {
+        deliver(oldOrders, 0);
+        deliver(oldOrders, 1);
+        moveOrders();
+        old.runFor(ofSeconds(30));
+        return restore();
+    }
+
+    @Test
+    void aProducerWithoutARowGoesOnWithNewerMessagesThoughOthersHaveWrittenSince() {
+        SimulatedPartition orders = restoreWithoutTheRow();
+        orders.skipSequences(PRODUCER, 2);
+        assertThat(orders.produce(batch(2)).awaitOutcome()).isEqualTo(Outcome.UNAVAILABLE);
+        orders.cluster.runFor(ofSeconds(1));
+        orders.produce("other").awaitAcknowledged();
+
+        deliver(orders, 2);
+
+        assertThat(Remains.readAll(orders)).hasSize(4);
+    }
+
+    @Test
+    void aClientThatStampsItsRetriesAfreshIsRefusedUntilItHasANewId() {
+        SimulatedPartition orders = restoreWithoutTheRow();
+
+        assertThat(orders.produceUnableToGoBack(batch(0)).awaitOutcome()).isEqualTo(Outcome.MAY_BE_STORED);
+
+        long newId = orders.cluster.consensus.committed().restoration().firstNewProducerId();
+        orders.produceUnableToGoBack(Attempt.Content.idempotent("new", newId, 0))
+                .awaitAcknowledged();
+    }
+
+    @Test
+    void theRefusalOutlastsAMoveAnOutageAndTheDeletionOfTheMessages() {
+        SimulatedPartition orders = restoreWithoutTheRow();
+        SimulatedCluster restored = orders.cluster;
+        orders.produce("other").awaitAcknowledged();
+        orders.moveTo((orders.journal() + 1) % restored.topology().journals().size());
+        restored.runFor(ofSeconds(10));
+        restored.nodes().forEach(SimulatedNode::losePower);
+        restored.healAndSettle();
+        assertItIsRefusedForGood(orders, batch(1));
+
+        assertThat(restored.await(orders.trimVia(orders.leader(), 2))).isEqualTo(Outcome.OK);
+
+        assertItIsRefusedForGood(orders, batch(1));
+    }
+
+    @Test
+    void aSecondRestoreRefusesTheSameRetry() {
+        SimulatedPartition first = restoreWithoutTheRow();
+        first.produce("other").awaitAcknowledged();
+        first.cluster.runFor(ofSeconds(30));
+
+        assertItIsRefusedForGood(restore(first), batch(1));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRetryOfABatchThatTheEarlierJournalsBackupLacksIsStored(boolean isItsGapDeleted) {
+    void aRetryOfABatchThatTheEarlierJournalsBackupLacksIsNotConfirmed(boolean isItsGapDeleted) {
         old.runFor(ofSeconds(10));
         String earlierBackups = "/" + oldOrders.journal() + "/";
         old.bucket().refuse(key -> key.startsWith("backup/") && key.contains(earlierBackups));
@@ -69,11 +122,11 @@ class RetryAfterARestoreTest {
             assertThat(orders.cluster.await(orders.trimVia(orders.leader(), 2))).isEqualTo(Outcome.OK);
         }
 
-        deliver(orders, 0);
+        assertItIsRefusedForGood(orders, batch(0));
 
         assertThat(Remains.readAll(orders).values())
                 .map(KeyedRecord::text)
-                .isEqualTo(isItsGapDeleted ? List.of("order 0") : List.of("later", "order 0"));
+                .isEqualTo(isItsGapDeleted ? List.of() : List.of("later"));
     }
 
     @Test
@@ -83,7 +136,7 @@ class RetryAfterARestoreTest {
                 .getFirst();
         oldTable.produce("kept=1").awaitAcknowledged();
         old.runFor(ofSeconds(10));
-        SimulatedPartition table = restore().cluster.partition(oldTable.id());
+        SimulatedPartition table = restore(oldTable);
         var first = Attempt.Content.idempotent("price=old", PRODUCER, 0);
         deliver(table, first);
         table.produce("price=new").awaitAcknowledged();
@@ -111,7 +164,6 @@ class RetryAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Backups lack the archives of forgotten producers", withExceptions = AssertionError.class)
     void aForgottenProducersRetryIsNotStoredAgain() {
         oldOrders.produce(batch(0)).awaitAcknowledged();
         IntStream.range(0, 2 * MAX_PRODUCERS)
@@ -121,7 +173,7 @@ class RetryAfterARestoreTest {
         old.runFor(ofSeconds(30));
         SimulatedPartition orders = restore();
 
-        deliver(orders, 0);
+        assertItIsRefusedForGood(orders, batch(0));
 
         assertThat(Remains.readAll(orders)).hasSize(1 + 2 * MAX_PRODUCERS);
     }
@@ -178,14 +230,26 @@ class RetryAfterARestoreTest {
     }
 
     private SimulatedPartition restore() {
-        return Remains.of(old)
+        return restore(oldOrders);
+    }
+
+    private static SimulatedPartition restore(SimulatedPartition before) {
+        SimulatedPartition after = Remains.of(before.cluster)
                 .restore(2, OptionalLong.empty(), UnaryOperator.identity())
                 .cluster()
                 .partitions()
                 .stream()
-                .filter(each -> each.topic().name().equals("shop.orders"))
+                .filter(each -> each.id() == before.id())
                 .findFirst()
                 .orElseThrow();
+        after.takeProducersOf(before);
+        return after;
+    }
+
+    /** A first try may be called early. */
+    private static void assertItIsRefusedForGood(SimulatedPartition orders, Attempt.Content batch) {
+        assertThat(orders.produce(batch).awaitOutcome()).isIn(Outcome.UNAVAILABLE, Outcome.MAY_BE_STORED);
+        assertThat(orders.produce(batch).awaitOutcome()).isEqualTo(Outcome.MAY_BE_STORED);
     }
 
     private static void deliver(SimulatedPartition orders, int sequence) {

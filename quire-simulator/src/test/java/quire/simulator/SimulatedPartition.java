@@ -43,6 +43,7 @@ public final class SimulatedPartition {
     final SimulatedCluster cluster;
     final PartitionHistory history;
     private final Map<Attempt.Content, Long> firstSent = new HashMap<>();
+    private long clientClockAhead;
     final PieceHistory pieces;
     private final World world;
     private final int index;
@@ -270,6 +271,12 @@ public final class SimulatedPartition {
         history.expectSequence(producerId, nextSequence);
     }
 
+    /** For a restored partition. The producers that outlive the restore keep their clocks, and their batches' timestamps. */
+    void takeProducersOf(SimulatedPartition old) {
+        firstSent.putAll(old.firstSent);
+        clientClockAhead = old.world.now() + old.clientClockAhead;
+    }
+
     public Attempt produceVia(SimulatedNode node, String text) {
         return produceVia(node, Attempt.Content.plain(text));
     }
@@ -332,11 +339,15 @@ public final class SimulatedPartition {
     private Attempt attempt(SimulatedNode node, Attempt.Content content, boolean isKafkajs) {
         List<Attempt> attempts = cluster.invariants.attempts();
         long stampedAt = isKafkajs || content.producerId() < 0
-                ? world.now()
-                : firstSent.computeIfAbsent(content, _ -> world.now());
-        attempts.add(
-                new Attempt(attempts.size(), this, content, requireNonNull(node.process()), world.now(), stampedAt));
-        return attempts.getLast();
+                ? world.now() + clientClockAhead
+                : firstSent.computeIfAbsent(content, _ -> world.now() + clientClockAhead);
+        var attempt =
+                new Attempt(attempts.size(), this, content, requireNonNull(node.process()), world.now(), stampedAt);
+        if (!isKafkajs && content.producerId() >= 0 && content.transaction() == null) {
+            attempt.baseTimestamp = stampedAt / World.MILLI;
+        }
+        attempts.add(attempt);
+        return attempt;
     }
 
     private Attempt send(Attempt attempt, RetryContext retry, Consumer<Attempt> onAnswer) {

@@ -177,7 +177,7 @@ public final class JournalCommand {
                     Every copy in sync has damage that none can mend. Where that is in a partition's archive of forgotten producers,
                     the archive would be given up from its start to just past the damage. No message is given up.
 
-                    WARNING: those producers can then write again, but a retry of a batch that they had stored is stored twice. If a
+                    WARNING: a batch of theirs that may be stored already then fails, and some producers must be restarted. If a
                     replica is away, start it instead: it may have an intact copy.""");
             requireConfirmation();
             for (int id : named) {

@@ -27,6 +27,8 @@ final class ArchiveSearch implements Search {
     /** Some rows have expired or been given up. They may have superseded any that is older. */
     private boolean hasMetGap;
 
+    private List<ProducerArchiveRange.Producers> unsearched = List.of();
+
     ArchiveSearch(BatchSource archives, ProducedBatch write, List<ProducerArchiveRange> ranges) {
         this.archives = archives;
         this.tenant = write.topic().tenant();
@@ -44,6 +46,11 @@ final class ArchiveSearch implements Search {
     @Nullable
     ProducerRow found() {
         return found;
+    }
+
+    /** Once it is finished without a row: the producers of the range that has a gap, and of all older ones. */
+    List<ProducerArchiveRange.Producers> unsearched() {
+        return unsearched;
     }
 
     @Override
@@ -89,6 +96,10 @@ final class ArchiveSearch implements Search {
         }
         offset = batches.isEmpty() ? range.endOffset() : batches.getLast().endOffset();
         if (offset >= range.endOffset()) {
+            if (hasMetGap) {
+                unsearched =
+                        unread.stream().map(ProducerArchiveRange::producers).toList();
+            }
             unread.removeLast();
             if (found != null || hasMetGap) {
                 unread.clear();

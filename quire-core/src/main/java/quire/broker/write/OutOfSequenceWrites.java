@@ -127,7 +127,7 @@ final class OutOfSequenceWrites {
     private Sequencer.@Nullable Recalled recalled(ProducedBatch write, boolean isThorough) {
         return searches.get(write.topic().tenant(), Key.ofProducer(write, isThorough)) instanceof ArchiveSearch search
                         && search.isFinished()
-                ? new Sequencer.Recalled(search.found(), isThorough)
+                ? new Sequencer.Recalled(search.found(), isThorough, search.unsearched())
                 : null;
     }
 

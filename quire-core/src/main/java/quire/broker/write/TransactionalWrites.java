@@ -104,6 +104,13 @@ final class TransactionalWrites {
                 && sequencer.goesBackSince(open.firstOffset(), write.pieceId(), write.batch());
     }
 
+    /** The first offset at which the batch's original could lie, if it were a retry. */
+    long earliestOriginalOf(ProducedBatch write) {
+        return write.batch().isTransactional() && openFor(write) instanceof OpenTransaction open
+                ? open.firstOffset()
+                : 0;
+    }
+
     void refuseAll(Outcome outcome) {
         gate.refuseAll(outcome);
     }

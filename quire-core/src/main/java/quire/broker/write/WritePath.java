@@ -199,7 +199,9 @@ public final class WritePath {
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
     private void admitNew(ProducedBatch write, Sequencer.Verdict verdict, Sequencer.Sender sender) {
         Outcome space = spaceAdmission.check(write, journalId, log.leader());
-        if (space == Outcome.OVER_QUOTA || space == Outcome.SUSPENDED || space == Outcome.HEAP_FULL) {
+        if (verdict instanceof Sequencer.Fresh && mayBeStored(write, sender)) {
+            refuseOnceConfirmed(write, () -> Outcome.MAY_BE_STORED);
+        } else if (space == Outcome.OVER_QUOTA || space == Outcome.SUSPENDED || space == Outcome.HEAP_FULL) {
             spaceAdmission
                     .sync()
                     .thenAccept(isCurrent ->
@@ -215,6 +217,15 @@ public final class WritePath {
                 case DOES_NOT_FOLLOW -> outOfSequence.refuse(write);
             }
         }
+    }
+
+    private boolean mayBeStored(ProducedBatch write, Sequencer.Sender sender) {
+        return sequencer.mayBeStored(
+                write.pieceId(),
+                write.batch(),
+                sender,
+                cluster.restoration().firstNewProducerId(),
+                transactional.earliestOriginalOf(write));
     }
 
     /** For a refusal that clients don't retry. A successor may have made room, or stored this very batch. */

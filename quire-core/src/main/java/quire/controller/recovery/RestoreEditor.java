@@ -89,9 +89,10 @@ public final class RestoreEditor {
         long nextTopicNumber = floors.topicNumberAbove(
                 Math.max(old.nextTopicNumber(), state.catalog().nextTopicNumber()));
         pending.journals().forEach(row -> pending.put(row.withEpoch(epoch)));
-        pending.add(new Change.PutRestoration(state.restoration().finished(), nextTopicNumber));
-        pending.add(new Change.ReserveProducerIds(
-                floors.producerIdAbove(Math.max(old.nextProducerId(), state.nextProducerId()))));
+        long nextProducerId = floors.producerIdAbove(Math.max(old.nextProducerId(), state.nextProducerId()));
+        pending.add(new Change.PutRestoration(
+                state.restoration().finished(state.versions().allows(3) ? nextProducerId : 0), nextTopicNumber));
+        pending.add(new Change.ReserveProducerIds(nextProducerId));
         pending.add(
                 new Change.RecordLoss(AcceptedLosses.METADATA, nextTopicNumber, floors.offsetAbove(old.offsetFloor())));
         // What was lost can only be under the old prefix, where this cluster never deletes.

@@ -1,8 +1,10 @@
 package quire.feature.producers;
 
 import quire.model.PieceIds;
+import quire.model.RetryStyle;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.CommitFloor;
 import quire.spi.BatchSource;
 
@@ -51,6 +53,22 @@ public record ProducerArchiveRange(
                     Math.max(maxTimestamp, other.maxTimestamp),
                     Math.max(messagesEnd, other.messagesEnd),
                     Math.max(timeMillis, other.timeMillis));
+        }
+
+        /** They are of interest for a day after they last wrote, and for as long as any of their messages is retained. */
+        long expiryMillis(long firstRetainedOffset) {
+            return messagesEnd > firstRetainedOffset ? Long.MAX_VALUE : timeMillis + ProducerEviction.LIFETIME_MILLIS;
+        }
+
+        /**
+         * Whether any of a batch's messages may be among theirs, at or after an offset. The first timestamp decides, since a
+         * client that begins a new epoch may put fresh messages behind those that it sends again.
+         */
+        boolean mayHaveWritten(BatchBytes batch, RetryStyle style, long fromOffset) {
+            return batch.producerId() >= lowestId
+                    && batch.producerId() <= highestId
+                    && messagesEnd > fromOffset
+                    && (style.restamps() || Math.min(batch.baseTimestamp(), batch.maxTimestamp()) <= maxTimestamp);
         }
 
         Producers withClockAhead(long millis) {

@@ -56,13 +56,6 @@ final class ProducerArchiveRanges {
         ranges.set(first, ranges.get(first).joinedTo(next));
     }
 
-    /** A stretch is needed for a day after its producers last wrote, and for as long as any of their messages is retained. */
-    static long expiryMillis(ProducerArchiveRange range, long firstRetainedOffset) {
-        return range.producers().messagesEnd() > firstRetainedOffset
-                ? Long.MAX_VALUE
-                : range.producers().timeMillis() + ProducerEviction.LIFETIME_MILLIS;
-    }
-
     /** How many of the first are so old that only a very late retry is worth a search. Producers come back after a long silence all the time. */
     static int countOld(List<ProducerArchiveRange> ranges, long nowMillis) {
         int count = ranges.size();

@@ -122,12 +122,12 @@ public final class ProducerArchives {
         // Stretches expire only from the front of the list.
         return needed.archive().piece() == piece.piece().number() && needed.startOffset() > archive.startOffset()
                 ? 0
-                : ProducerArchiveRanges.expiryMillis(
-                        Producers.of(state)
-                                .forgottenBy(piece, nowMillis)
-                                .ranges()
-                                .getFirst(),
-                        piece.firstUncleanedOffset());
+                : Producers.of(state)
+                        .forgottenBy(piece, nowMillis)
+                        .ranges()
+                        .getFirst()
+                        .producers()
+                        .expiryMillis(piece.firstUncleanedOffset());
     }
 
     /** For an archive that is due. Null if all of it is to go. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.PieceIds;
 import quire.model.RetryStyle;
@@ -48,8 +49,16 @@ public final class Sequencer {
         STALE_EPOCH
     }
 
-    /** @param row null if the search found none */
-    public record Recalled(@Nullable ProducerRow row, boolean isThorough) {}
+    /**
+     * @param row null if the search found none
+     * @param unsearched the producers among whom it may then still be, since their rows are gone or may have been superseded by such
+     */
+    public record Recalled(
+            @Nullable ProducerRow row, boolean isThorough, List<ProducerArchiveRange.Producers> unsearched) {
+        public Recalled(@Nullable ProducerRow row, boolean isThorough) {
+            this(row, isThorough, List.of());
+        }
+    }
 
     /**
      * What else is known of a batch's producer.
@@ -120,16 +129,52 @@ public final class Sequencer {
      * loss, it is held to its sequence again. A transaction always is, since it must not commit without them.
      */
     public Verdict judgeGap(long partitionId, BatchBytes batch, Sender sender, Losses losses) {
-        ProducerHistory history = historyOf(new ProducerKey(partitionId, batch.producerId()));
-        if (history == null
-                && sender.recalled() instanceof Recalled recalled
-                && recalled.row() instanceof ProducerRow row) {
-            history = ProducerHistory.handedOff(row, 0, 0);
-        }
+        ProducerHistory history = rememberedOrRecalled(partitionId, batch, sender);
         boolean mayBeLost = history == null
                 ? losses.epoch() > 0 || losses.mayPrecedePiece()
                 : leavesGap(batch, history, sender) && mayPrecede(losses, partitionId, history);
         return mayBeLost && !batch.isTransactional() ? fresh(partitionId) : Refusal.DOES_NOT_FOLLOW;
+    }
+
+    /**
+     * For a batch that has been judged new. It may repeat a stored one all the same, if its producer's row was left out of a
+     * backup, or given up with an archive.
+     *
+     * @param firstNewProducerId see {@link quire.model.metadata.Restoration}
+     * @param fromOffset no original lies before this
+     */
+    public boolean mayBeStored(
+            long partitionId, BatchBytes batch, Sender sender, long firstNewProducerId, long fromOffset) {
+        boolean precedesRestore = batch.producerId() >= 0 && batch.producerId() < firstNewProducerId;
+        if ((!precedesRestore && sender.recalled() == null)
+                || !(committed.partition(partitionId) instanceof PieceView piece)) {
+            return false;
+        }
+        ProducerHistory history = rememberedOrRecalled(partitionId, batch, sender);
+        // A refusal in another partition makes some clients send their unanswered batches here again, under a new
+        // epoch.
+        Stream<ProducerArchiveRange.Producers> restored =
+                committedProducers.forgottenBy(partitionId).restored().stream()
+                        .filter(old -> precedesRestore
+                                && (history == null
+                                        || (history.epoch() != batch.producerEpoch()
+                                                && history.endOffset() <= old.messagesEnd())));
+        Stream<ProducerArchiveRange.Producers> givenUp =
+                history == null && sender.recalled() instanceof Recalled recalled
+                        ? recalled.unsearched().stream()
+                        : Stream.empty();
+        return Stream.concat(restored, givenUp)
+                .filter(producers -> producers.expiryMillis(piece.firstUncleanedOffset()) > committed.timeMillis())
+                .anyMatch(producers -> producers.mayHaveWritten(batch, sender.style(), fromOffset));
+    }
+
+    private @Nullable ProducerHistory rememberedOrRecalled(long partitionId, BatchBytes batch, Sender sender) {
+        ProducerHistory history = historyOf(new ProducerKey(partitionId, batch.producerId()));
+        return history == null
+                        && sender.recalled() instanceof Recalled recalled
+                        && recalled.row() instanceof ProducerRow row
+                ? ProducerHistory.handedOff(row, 0, 0)
+                : history;
     }
 
     private boolean mayPrecede(Losses losses, long partitionId, ProducerHistory history) {

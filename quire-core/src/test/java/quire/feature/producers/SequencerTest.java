@@ -3,6 +3,7 @@ package quire.feature.producers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -16,12 +17,16 @@ import quire.model.RetryStyle;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
+import quire.model.entry.SavedPiece;
+import quire.model.entry.Section;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 
 class SequencerTest {
     private static final long ORDERS = 7;
     private static final byte GZIP = 1;
+
+    private static final long FIRST_ID_AFTER_RESTORE = 100;
 
     private JournalState state = new JournalState();
     private boolean hasGoneBack = true;
@@ -293,6 +298,54 @@ class SequencerTest {
     }
 
     @Test
+    void afterARestoreAnOldProducerWithoutARowMustBeginWithANewerMessage() {
+        restoreFromABackup();
+
+        assertThat(mayBeStored(2, 0, 3, 3)).isTrue();
+        assertThat(mayBeStored(2, 1, 3, 9))
+                .as("sent again with fresh ones behind")
+                .isTrue();
+        assertThat(mayBeStored(2, 0, 4, 9)).isFalse();
+        assertThat(mayBeStored(FIRST_ID_AFTER_RESTORE, 0, 3, 3)).isFalse();
+        assertThat(mayBeStored(-1, -1, 3, 3)).isFalse();
+    }
+
+    @Test
+    void aRestoredRowAnswersForItsOwnEpochOnlyUntilItsProducerHasWrittenAgain() {
+        restoreFromABackup();
+
+        assertThat(mayBeStored(1, 0, 3, 3)).isFalse();
+        assertThat(mayBeStored(1, 1, 3, 3)).isTrue();
+
+        send(1, 0, 5, 1);
+        assertThat(mayBeStored(1, 1, 3, 3)).isFalse();
+    }
+
+    @Test
+    void theDoubtEndsOnceTheRestoredMessagesAreGoneAndADayHasPassed() {
+        restoreFromABackup();
+        applyAt(ProducerEviction.LIFETIME_MILLIS, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 3, 0, 0, 0))));
+        assertThat(mayBeStored(2, 0, 3, 3)).isTrue();
+
+        applyAt(ProducerEviction.LIFETIME_MILLIS, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 5, 0, 0, 0))));
+
+        assertThat(mayBeStored(2, 0, 3, 3)).isFalse();
+        assertThat(Producers.of(state).forgottenBy(ORDERS).restored()).isEmpty();
+    }
+
+    @Test
+    void aTransactionThatBeganAfterAGivenUpArchivesMessagesRepeatsNoneOfThem() {
+        send(2, 0, 0, 3);
+        commit();
+        var givenUp = new ProducerArchiveRange.Producers(1, 1, 9, 3, 0);
+        var sender = new Sequencer.Sender(true, style, false, new Sequencer.Recalled(null, true, List.of(givenUp)));
+        var retry = new BatchBytes(batch(1, 0, 0, 1));
+
+        assertThat(leader.mayBeStored(ORDERS, retry, sender, 0, 2)).isTrue();
+        assertThat(leader.mayBeStored(ORDERS, retry, sender, 0, 3)).isFalse();
+    }
+
+    @Test
     void anArchivedRowFromBeforeALossAllowsAGapButNoStepBackAndIsNotRestored() {
         send(1, 0, 0, 3);
         commit();
@@ -358,6 +411,28 @@ class SequencerTest {
     private Entry append(Payload payload) {
         uncommitted.add(new Entry(state.position() + uncommitted.size(), 1, 0, payload));
         return uncommitted.getLast();
+    }
+
+    private boolean mayBeStored(long producer, int epoch, long firstTimestamp, long lastTimestamp) {
+        byte[] bytes = ByteBuffer.wrap(batch(producer, epoch, 0, 2))
+                .putLong(27, firstTimestamp)
+                .putLong(35, lastTimestamp)
+                .array();
+        return leader.mayBeStored(ORDERS, new BatchBytes(bytes), sender(), FIRST_ID_AFTER_RESTORE, 0);
+    }
+
+    /** Producer 1 has a row, and the messages' timestamps go up to 3. */
+    private void restoreFromABackup() {
+        send(1, 0, 0, 3);
+        send(1, 0, 3, 2);
+        commit();
+        Partition piece = requireNonNull(state.partition(ORDERS));
+        List<Section> sections = state.sectionsForBackup(LongSet.of(ORDERS), 0).getOrDefault(ORDERS, List.of());
+        var saved = new SavedPiece(
+                ORDERS, piece.bornMillis(), piece.piece(), piece.asSealedPiece(0), piece.bytesEver(), sections);
+        state = new JournalState();
+        applyAt(0, new Payload.RestorePieces(List.of(SavedProducers.asRestored(saved))));
+        failOver();
     }
 
     private void applyAt(long millis, Payload payload) {

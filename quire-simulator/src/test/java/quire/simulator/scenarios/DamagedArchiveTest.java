@@ -74,6 +74,24 @@ class DamagedArchiveTest {
                 .isEqualTo(laterOffset);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRetryOfABatchWhoseRowWasGivenUpIsNotStoredAgain(int sequence) {
+        List<String> messages = orders.consumeAll();
+        damageTheRowOn(cluster.nodes());
+        orders.produce(batch(sequence)).awaitOutcome();
+        cluster.runFor(ofSeconds(30));
+        assertThat(giveUp()).isTrue();
+        cluster.runFor(ofSeconds(6));
+
+        // It may be called early at first.
+        orders.produce(batch(sequence)).awaitOutcome();
+        assertThat(orders.produce(batch(sequence)).awaitOutcome()).isEqualTo(Outcome.MAY_BE_STORED);
+        assertThat(orders.produceUnableToGoBack(batch(sequence)).awaitOutcome()).isEqualTo(Outcome.MAY_BE_STORED);
+
+        assertThat(orders.consumeAll()).isEqualTo(messages);
+    }
+
     @Test
     void nothingIsGivenUpIfAReplicaCanMendIt() {
         damageTheRowOn(cluster.nodes().subList(0, 2));

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import quire.feature.producers.SavedProducers;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.backup.RestoreMessage.BackupLoaded;
 import quire.feature.tiering.backup.RestoreMessage.LostSpan;
@@ -92,7 +93,7 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                                     0)));
         }
         journal.raiseClockTo(name.steadyMillis() + 1);
-        entriesOf(manifest, journal.replica().state()).forEach(log::appendControl);
+        entriesOf(withUnknownProducers(manifest), journal.replica().state()).forEach(log::appendControl);
         return log.appendControl(manifest.tiers())
                 .thenApply(outcome -> Optional.of(loaded).filter(_ -> outcome == Outcome.OK));
     }
@@ -107,6 +108,16 @@ record BackupLoader(NodeContext node, JournalContext journal, ControlLog log) {
                         : saved)
                 .toList();
         return manifest.withPieces(pieces, manifest.completeMillis());
+    }
+
+    private Manifest withUnknownProducers(Manifest manifest) {
+        return node.cluster().versions().allows(3)
+                ? manifest.withPieces(
+                        manifest.pieces().stream()
+                                .map(SavedProducers::asRestored)
+                                .toList(),
+                        manifest.completeMillis())
+                : manifest;
     }
 
     private boolean isShard(SavedPiece saved) {

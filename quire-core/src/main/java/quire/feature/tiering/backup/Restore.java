@@ -70,6 +70,9 @@ public final class Restore {
     /** Returns the wall time before which every message is there. Partitions are served once the audit has ended. */
     public long run() {
         errand.require(errand.await(node.barrier().sync()), "no controller answers");
+        errand.require(
+                node.cluster().versions().allows(3),
+                "this cluster began on an earlier release; run `quire upgrade finalize` first");
         Restoration earlier = node.cluster().restoration();
         Bucket place = bucket.bucket().under(prefix);
         var source = new Restoration.Source(ownerOf(place), prefix);

@@ -218,6 +218,10 @@ final class PartitionWrite implements Consumer<AppendResult> {
         } else if (result.outcome() == Outcome.HEAP_FULL) {
             answer.setErrorMessage(
                     "The nodes have no memory for another written partition. An operator must add some.");
+        } else if (result.outcome() == Outcome.MAY_BE_STORED) {
+            answer.setErrorMessage(
+                    "These messages may be stored already: the producer's sequence numbers were lost in a restore"
+                            + " or to damage. If later messages fail too, restart the producer.");
         } else if (result.outcome() == Outcome.SUSPENDED) {
             answer.setErrorMessage("An operator has suspended the tenant.");
         } else if (result.outcome() == Outcome.INVALID_TRANSACTION_STATE) {
@@ -298,7 +302,8 @@ final class PartitionWrite implements Consumer<AppendResult> {
             case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
             case INVALID_TRANSACTION_STATE -> Errors.INVALID_TXN_STATE;
             case UNKNOWN_TRANSACTIONAL_ID -> Errors.INVALID_PRODUCER_ID_MAPPING;
-            case UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
+            // No client retries this one, under any epoch, and it claims nothing about what is stored.
+            case MAY_BE_STORED, UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
         };
     }
 }
