@@ -159,7 +159,8 @@ final class DiskFaults {
             DiskDamage.restore(strike.testbed.diskCopy(node), node.data());
         }
         strike.cluster.startStopped();
-        OperatorsWord.checkWaitFor(strike, "node trust-copies");
+        // Briefly, since the power must go before the kernel has written the copies back by itself.
+        OperatorsWord.checkWaitFor(strike, "node trust-copies", Duration.ofSeconds(2));
         OperatorsWord.give(strike, "node trust-copies");
         strike.cluster.awaitReady();
         powerCutAll(strike);

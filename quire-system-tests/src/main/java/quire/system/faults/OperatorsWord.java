@@ -9,13 +9,13 @@ final class OperatorsWord {
 
     private OperatorsWord() {}
 
-    /** Checks that {@code quire status} names the command, and that the wait doesn't end by itself. */
-    static void checkWaitFor(Strike strike, String command) {
-        Await.until("`quire status` asks for `quire " + command + "`", TIME_TO_START, () -> asksFor(strike, command));
-        if (strike.awaitWrites(Strike.BEYOND_THE_LIMIT)) {
+    /** Checks that the cluster's status names the command, and that the wait doesn't end by itself in this time. */
+    static void checkWaitFor(Strike strike, String command, Duration time) {
+        Await.until("the status asks for `quire " + command + "`", TIME_TO_START, () -> asksFor(strike, command));
+        if (strike.awaitWrites(time)) {
             strike.mishap("every partition took writes before `quire " + command + "`");
         }
-        Await.until("`quire status` still asks for it", Strike.BEYOND_THE_LIMIT, () -> asksFor(strike, command));
+        Await.until("the status still asks for it", Strike.BEYOND_THE_LIMIT, () -> asksFor(strike, command));
     }
 
     static void give(Strike strike, String command) {
@@ -23,6 +23,6 @@ final class OperatorsWord {
     }
 
     private static boolean asksFor(Strike strike, String command) {
-        return strike.cluster.quire("status").out().contains("`quire " + command + "`");
+        return strike.partner.get("/api/cluster").body().contains("`quire " + command + "`");
     }
 }

@@ -102,7 +102,7 @@ final class ProcessFaults {
         strike.cluster.killAll();
         strike.others().forEach(NodeProcess::start);
         String command = "node lost " + strike.victim.id();
-        OperatorsWord.checkWaitFor(strike, command);
+        OperatorsWord.checkWaitFor(strike, command, Strike.BEYOND_THE_LIMIT);
         strike.end();
         OperatorsWord.give(strike, command);
         strike.awaitWrites(Duration.ofSeconds(62));
