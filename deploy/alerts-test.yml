@@ -19,9 +19,9 @@ tests:
   - name: a node that is a little late after an outage pages nobody, but one that stays down is named
     interval: 15s
     input_series:
-      - {series: 'quire_cluster_awaited_node_journals{instance="a", awaited="4"}', values: _ 9 stale}
-      - {series: 'quire_cluster_awaited_node_journals{instance="a", awaited="7"}', values: _ 12 12 12 12}
-      - {series: 'quire_cluster_awaited_node_journals{instance="b", awaited="7"}', values: _ 12 12 12 12}
+      - {series: 'quire_cluster_awaited_node_journals{instance="a", awaited="4"}', values: 0 9 0 0 0}
+      - {series: 'quire_cluster_awaited_node_journals{instance="a", awaited="7"}', values: 0 12 12 12 12}
+      - {series: 'quire_cluster_awaited_node_journals{instance="b", awaited="7"}', values: 0 12 12 12 12}
     alert_rule_test:
       - eval_time: 1m
         alertname: QuireJournalsAwaitNode

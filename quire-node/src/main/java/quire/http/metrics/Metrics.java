@@ -247,12 +247,14 @@ public final class Metrics {
         Map<Integer, Long> waiting = topology.journals().stream()
                 .flatMap(row -> topology.awaitedNodes(row).stream())
                 .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
-        waiting.forEach((id, journals) -> out.gauge(
-                "quire.cluster.awaited.node.journals",
-                journals,
-                "Journals that wait for a node to return, or for `quire node lost`. Only while there are any.",
-                "awaited",
-                Integer.toString(id)));
+        topology.nodes()
+                .keySet()
+                .forEach(id -> out.gauge(
+                        "quire.cluster.awaited.node.journals",
+                        waiting.getOrDefault(id, 0L),
+                        "Journals that wait for a node to return, or for `quire node lost`.",
+                        "awaited",
+                        Integer.toString(id)));
     }
 
     private void zones(Topology topology) {

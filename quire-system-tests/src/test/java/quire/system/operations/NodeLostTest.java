@@ -3,6 +3,7 @@ package quire.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import quire.system.Await;
@@ -12,7 +13,8 @@ import quire.system.TestCluster;
 /** All nodes crash, and only the three controllers return. */
 class NodeLostTest {
     private static final Duration LIMIT = Duration.ofSeconds(60);
-    private static final String METRIC = "quire_cluster_awaited_node_journals{awaited=\"4\"}";
+    private static final Pattern AWAITED =
+            Pattern.compile("quire_cluster_awaited_node_journals\\{awaited=\"4\"} [1-9]");
 
     @RegisterExtension
     final TestCluster cluster = TestCluster.ofNodes(4).set("journals", 4);
@@ -31,14 +33,17 @@ class NodeLostTest {
         assertThat(cluster.quire("node", "lost", "3").err()).contains("start it, with an empty disk");
         cluster.node(3).start();
         Await.until("status names the command", LIMIT, () -> status().contains("`quire node lost 4`"));
-        Await.until("a metric names the node", LIMIT, () -> metrics().contains(METRIC));
+        Await.until(
+                "a metric names the node",
+                LIMIT,
+                () -> AWAITED.matcher(metrics()).find());
 
         cluster.quire("node", "lost", "4").checked();
 
         cluster.controllerNodes().forEach(NodeProcess::awaitReady);
         assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("paid\n");
         assertThat(status()).contains("node 4 was declared lost");
-        assertThat(metrics()).doesNotContain(METRIC);
+        assertThat(metrics()).doesNotContainPattern(AWAITED);
 
         cluster.startStopped();
         cluster.quire("health", "--wait").checked();
