@@ -14,8 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -29,7 +27,6 @@ import quire.feature.quotas.QuotaMessage.HoldingsHeard;
 import quire.feature.quotas.QuotaMessage.JournalEpoch;
 import quire.feature.quotas.QuotaMessage.JournalFigure;
 import quire.feature.quotas.QuotaMessage.TenantHolding;
-import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
@@ -46,8 +43,8 @@ import quire.spi.PeerCalls.Patience;
  * <p>Before cluster version 3 they are told by node. All that a node held then counts until the journals that it gave up are loaded.
  */
 public final class HoldingsExchange implements NodeService, GroupHoldings.Peers {
-    private static final Patience PATIENCE = Patience.once(1000);
-    private static final int TENANTS_PER_STEP = 2000;
+    static final Patience PATIENCE = Patience.once(1000);
+    static final int TENANTS_PER_STEP = 2000;
 
     /** An announcement goes at once, since others admit by the old figure until it comes. Beyond so many it waits for the tick. */
     private static final int ROUNDS_PER_TICK = 10;
@@ -74,7 +71,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     private final NodeContext node;
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
-    private final ConcurrentNavigableMap<String, CompletableFuture<Held>> toCount = new ConcurrentSkipListMap<>();
+    private final ExactCounts counts;
     private final AtomicBoolean isRoundDue = new AtomicBoolean();
     private final JournalFigures figures = new JournalFigures();
     private final GroupLeaders leaders = new GroupLeaders();
@@ -100,6 +97,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     public HoldingsExchange(NodeContext node) {
         this.node = node;
+        this.counts = new ExactCounts(node);
         this.holdings = new GroupHoldings(node.cluster().catalog().tenants());
     }
 
@@ -137,7 +135,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
 
     @Override
     public CompletableFuture<Held> count(String tenant) {
-        return toCount.computeIfAbsent(tenant, _ -> new WatchedFuture<>());
+        return counts.count(tenant);
     }
 
     @Override
@@ -223,9 +221,7 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         leaders.awaited().stream()
                 .collect(Collectors.groupingBy(leaders::leaderOf, TreeMap::new, Collectors.toList()))
                 .forEach(this::askWhetherLoaded);
-        if (!toCount.isEmpty()) {
-            countWaiting();
-        }
+        counts.ask(peers.keySet(), this::hasAnnounced);
     }
 
     private void askWhetherLoaded(int leader, List<JournalEpoch> journals) {
@@ -400,38 +396,11 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
         return formerHoldings.getOrDefault(former, Map.of()).getOrDefault(tenant, Held.NOTHING);
     }
 
-    private boolean hasAnnounced(int other, Peer peer, String tenant) {
-        return peer.holdings.containsKey(tenant)
-                || figures.of(tenant).keySet().stream().anyMatch(source -> leaders.leaderOf(source) == other);
-    }
-
-    /** All the refusals of one tick share a question to each node that has announced something of their tenants. */
-    private void countWaiting() {
-        Map<String, CompletableFuture<Held>> waiting = new LinkedHashMap<>();
-        for (String tenant : toCount.keySet().stream().limit(TENANTS_PER_STEP).toList()) {
-            waiting.put(tenant, toCount.remove(tenant));
-        }
-        Map<String, Held> sums = new HashMap<>();
-        List<CompletableFuture<Void>> answers = new ArrayList<>();
-        long version = node.cluster().version();
-        peers.forEach((other, peer) -> {
-            List<String> tenants = waiting.keySet().stream()
-                    .filter(tenant -> hasAnnounced(other, peer, tenant))
-                    .toList();
-            if (peer.counts() && !tenants.isEmpty()) {
-                answers.add(node.calls()
-                        .ask(
-                                () -> other,
-                                id -> new CountHoldings(id, version, tenants, List.of()),
-                                HoldingsCounted.class,
-                                PATIENCE)
-                        .thenAccept(reply -> reply.map(HoldingsCounted::rows)
-                                .orElse(List.of())
-                                .forEach(row -> sums.merge(row.tenant(), row.held(), Held::plus))));
-            }
-        });
-        WatchedFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenRun(() -> waiting.forEach((tenant, sum) -> sum.complete(sums.getOrDefault(tenant, Held.NOTHING))));
+    private boolean hasAnnounced(int other, String tenant) {
+        return peers.get(other) instanceof Peer peer
+                && peer.counts()
+                && (peer.holdings.containsKey(tenant)
+                        || figures.of(tenant).keySet().stream().anyMatch(source -> leaders.leaderOf(source) == other));
     }
 
     /** With older metadata than the asker's, this node may still hold groups that have moved or been deleted. */
