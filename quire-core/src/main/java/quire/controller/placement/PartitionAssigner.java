@@ -123,9 +123,8 @@ public final class PartitionAssigner {
                 .mapToInt(JournalRow::preferredLeader)
                 .distinct()
                 .count();
-        return fewest <= 1
-                ? fewest
-                : Math.min(Math.ceilDiv(partitions, SMALLEST_GROUP), Math.ceilDiv(fewest, leaders) * leaders);
+        int most = Math.ceilDiv(partitions, Math.min(together, SMALLEST_GROUP));
+        return fewest <= 1 ? fewest : Math.min(most, Math.ceilDiv(fewest, leaders) * leaders);
     }
 
     /** In groups of equal size, to the emptiest journals, and to each leader once before any twice. */

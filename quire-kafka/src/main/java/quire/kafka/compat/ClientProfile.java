@@ -27,7 +27,7 @@ public enum ClientProfile {
     /**
      * kafkajs doesn't name itself, so it is told by its versions, and by its batch as it was sent: Java puts -1 as the
      * leader epoch, and some others as the largest timestamp. It greets only one node, and its client id is the application's.
-     * Sarama at its default version sends the same, and never greets, so it is told by its producer epoch. Outside transactions kafkajs's is always 0.
+     * An older Sarama at its default version sends the same, and never greets, so it is told by its producer epoch. Outside transactions kafkajs's is always 0.
      * Sarama's is {@linkplain #firstEpoch higher}, or -1 without idempotence.
      */
     public static ClientProfile ofProducer(InFlightRequest request, int timeoutMillis, BatchBytes batch) {
