@@ -14,3 +14,6 @@ Letting every letter pass was rejected: 200 groups could each copy a topic, and 
 The overdraft is a field from cluster version 2.
 
 **Tests.** `DyingMessagesTest`.
+
+**Found later,** by simulated schedule 10000021 at `c82f0188`. After an accepted loss, the first dying offset lay in a gap before the partition's first message. Retention saw room before it, searched an earlier piece
+each second, and could never trim. It now compares the dying offset with the first message's. Only that schedule has shown it, and it no longer takes that course.

@@ -12,9 +12,9 @@ import quire.spi.NodeContext;
 
 /** Keeps retention from taking a message that awaits its dead letter. */
 record AwaitedLetters(NodeContext node, JournalContext journal, Network network) {
-    /** For a partition that is due. If so, there is nothing to search for. */
+    /** For a partition that is due. If so, there is nothing to search for. A dying offset may lie in a gap before its first message. */
     boolean holdAllOf(Partition open) {
-        long start = open.firstRetainedOffset();
+        long start = open.firstMessageOffset();
         return OverdueLetters.noteDueBefore(node, journal.id(), open.id(), start + 1) <= start;
     }
 
