@@ -51,8 +51,7 @@ A pass on scarce disks [may end early](../bugs/storage/a-table-on-scarce-disks-w
 | If 512 KiB were ever written since the start offset | If 512 KiB are left from earlier cleanings and writes |
 | In any journal | With backups, if no piece in another journal ends after the copy. That is the bug that `64c03bbc` fixed, and only one scenario looks for it |
 
-[The patch](review-of-the-last-tests-changed-before-0.3.0.patch) makes all four changes. With it, both scenarios of scarce disks that should pass do. So do the schedules from 10,000,001 to 10,000,040, though they may never end a pass early.
-It isn't applied, since it has been tried too little, and no planted bug has yet shown that it catches more.
+These changes have [since been made](../bugs/storage/an-early-pass-relied-on-another-journal.md), but for the least size, which went with its cause. With all four, both scenarios of scarce disks that should pass do. So do the schedules from 10,000,001 to 10,000,040, though they may never end a pass early.
 
 ## Runs against the release
 

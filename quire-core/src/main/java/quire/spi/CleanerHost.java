@@ -17,4 +17,9 @@ public record CleanerHost(
         return new CleanerHost(
                 format, worker, 256 << 10, 24 << 20, Duration.ofDays(7).toMillis());
     }
+
+    /** Even a full disk has room for a copy of this size, which may free much more. */
+    public long smallCopyBytes() {
+        return 4L * stepBytes;
+    }
 }

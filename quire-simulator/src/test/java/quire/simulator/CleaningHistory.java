@@ -16,6 +16,7 @@ import quire.model.PieceIds;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.Payload;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.CleanupPolicy;
 
 /** What compaction has kept of one partition. Each swap is held to the rules by which a message may go. */
@@ -38,6 +39,11 @@ final class CleaningHistory {
     private final Set<CleanupPolicy> recentPolicies = new HashSet<>();
 
     private long lastBatchAt;
+    private long lastSwapAt;
+
+    /** A pass has read its keys before it opens a copy. */
+    private long stableAtOpen;
+
     private List<BatchBytes> batches = List.of();
     private NavigableMap<Long, KeyedRecord> survivors = new TreeMap<>();
 
@@ -94,6 +100,7 @@ final class CleaningHistory {
     }
 
     void onOpen(int journal, Payload.OpenCopy open) {
+        stableAtOpen = history.transactions.stableOffset();
         unswapped.put(new CopyId(journal, open.copyId()), new ArrayList<>());
     }
 
@@ -110,7 +117,7 @@ final class CleaningHistory {
     }
 
     /** It has taken effect. */
-    void onSwap(Payload.SwapInCopies swap) {
+    void onSwap(Payload.SwapInCopies swap, List<SealedPiece> pieces) {
         notePolicy();
         history.noteWhatIsDue();
         batches = swap.copies().stream()
@@ -131,7 +138,7 @@ final class CleaningHistory {
         }
         List<KeyedRecord> written = withoutAborted(history.records(history.startOffset(), end));
         world.reachIf(written.size() < end - history.startOffset(), Situation.ABORTED_MESSAGE_CLEANED_AWAY);
-        List<KeyedRecord> later = laterKeysKnownToAPassEndingAt(end);
+        List<KeyedRecord> later = laterKeysKnownToAPassEndingAt(end, swap.journal(), pieces);
         Map<String, KeyedRecord> last =
                 lastOfEachKey(Stream.concat(written.stream(), later.stream()).toList());
         written.stream()
@@ -142,22 +149,26 @@ final class CleaningHistory {
                 Stream.concat(kept.tailMap(history.startOffset()).values().stream(), later.stream())
                         .toList());
         survivors = kept;
+        lastSwapAt = world.now();
         firstCleanedAt.putIfAbsent(end, lastBatchAt);
         world.reach(Situation.PARTITION_CLEANED);
         world.reachIf(!swap.remainders().isEmpty(), Situation.CLEANING_ENDS_IN_AN_EARLIER_PIECE);
         world.reachIf(swap.copies().getFirst().startOffset() < history.startOffset(), Situation.TRIM_DURING_A_CLEANING);
     }
 
-    /** None, unless it may have ended early for want of space. That takes a copy of nearly a mebibyte. */
-    private List<KeyedRecord> laterKeysKnownToAPassEndingAt(long end) {
-        if (partition.cluster.nodes().stream().noneMatch(node -> node.hasBeenShortOfSpace)) {
+    /** None, unless it may have ended early for want of space. It may rely only on its own journal's. */
+    private List<KeyedRecord> laterKeysKnownToAPassEndingAt(long end, int journal, List<SealedPiece> pieces) {
+        if (partition.cluster.nodes().stream().noneMatch(node -> node.wasShortOfSpaceSince(lastSwapAt))) {
             return List.of();
         }
-        List<KeyedRecord> stable =
-                withoutAborted(history.records(history.startOffset(), history.transactions.stableOffset()));
-        return stable.stream().mapToLong(record -> record.text().length()).sum() < 1 << 19
-                ? List.of()
-                : stable.stream().filter(record -> record.offset() >= end).toList();
+        return withoutAborted(history.records(history.startOffset(), Math.max(history.startOffset(), stableAtOpen)))
+                .stream()
+                .filter(record -> record.offset() >= end)
+                .filter(record -> pieces.stream()
+                        .noneMatch(piece -> piece.journal() != journal
+                                && piece.startOffset() <= record.offset()
+                                && record.offset() < piece.endOffset()))
+                .toList();
     }
 
     private void keep(KeyedRecord record, BatchBytes batch, NavigableMap<Long, KeyedRecord> kept) {

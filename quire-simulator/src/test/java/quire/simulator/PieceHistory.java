@@ -184,7 +184,7 @@ final class PieceHistory {
                 throw world.violation(
                         "journal %d cleaned a piece of %s that isn't the open one", swap.journal(), partition);
             }
-            history.cleaning.onSwap(swap);
+            history.cleaning.onSwap(swap, held.piece().history());
         }
     }
 

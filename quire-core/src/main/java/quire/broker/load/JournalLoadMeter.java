@@ -36,6 +36,11 @@ public final class JournalLoadMeter {
 
         /** By all its pieces, sealed ones too. */
         long retainedBytes();
+
+        /** Whether most of a compacted partition lies uncleaned in this piece. On scarce disks, only this journal can free that. */
+        default boolean awaitsCleaning(long pieceId) {
+            return false;
+        }
     }
 
     private record Watched(long pieceId, Piece piece, WriteRate rate) {}
@@ -156,7 +161,7 @@ public final class JournalLoadMeter {
     private List<CooledPartition> cooled() {
         List<CooledPartition> cooled = new ArrayList<>();
         for (long pieceId : cooling.cooled(tick, MOST_REPORTED)) {
-            if (pieces.get(pieceId) instanceof Piece piece) {
+            if (pieces.get(pieceId) instanceof Piece piece && !pieces.awaitsCleaning(pieceId)) {
                 cooled.add(new CooledPartition(PieceIds.partitionOf(pieceId), piece.number()));
             }
         }

@@ -11,8 +11,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.feature.queues.QueueAttendance;
-import quire.feature.tiering.backup.BackupPart;
-import quire.model.Headroom;
 import quire.model.Outcome;
 import quire.model.PieceIds;
 import quire.model.WatchedFuture;
@@ -45,9 +43,6 @@ final class CleaningPass {
 
     private static final int SCANNED_STEPS_PER_READ = 4;
 
-    /** Even a full disk has room for a small copy, which may free much more. */
-    private static final long ALWAYS_AFFORDABLE_BYTES = 1 << 20;
-
     /** The pass can't go on, and nothing is wrong that another one won't get past. */
     static final class Abandoned extends RuntimeException {
         Abandoned(String reason) {
@@ -68,6 +63,7 @@ final class CleaningPass {
     private final PartitionWalker walker;
     private final LatestOffsets latest;
     private final QueuedJobs jobs;
+    private final CopyRoom room;
     private boolean lacksAQueue;
 
     /** By piece, the limit before which the last pass found nothing new but aborted messages. */
@@ -77,9 +73,6 @@ final class CleaningPass {
     private long rereadBytes;
     private long writtenBytes;
 
-    /** The room that a {@link CopyPlan} has found to be enough. Without one, a copy takes no more than it leaves. */
-    private long plannedBytes;
-
     CleaningPass(
             NodeContext node,
             JournalContext journal,
@@ -87,9 +80,11 @@ final class CleaningPass {
             Topic topic,
             Route route,
             Partition open,
-            Map<Long, Long> deadEnds) {
+            Map<Long, Long> deadEnds,
+            long roomFoundEarlier) {
         this.node = node;
         this.host = node.cleanerHost();
+        this.room = new CopyRoom(log, host, roomFoundEarlier);
         this.journal = journal;
         this.log = log;
         this.topic = topic;
@@ -113,6 +108,11 @@ final class CleaningPass {
     /** A queue may lack room for a week, and each look costs another journal a round. So the rests grow with the wait. */
     long restForQueuesMillis() {
         return lacksAQueue ? Math.clamp((before.nowMillis() - before.oldestDirtyMillis()) / 2, 0, MAX_REST_MILLIS) : 0;
+    }
+
+    /** See {@link CopyRoom#found}. */
+    long roomFound() {
+        return room.found();
     }
 
     /** Of uncleaned messages. */
@@ -189,37 +189,42 @@ final class CleaningPass {
 
     /** Gives a shorter scan if only that one's copy has room. If none has, the whole is tried, since the plan may be wrong. */
     private CompletableFuture<KeyScan> fitToDisks(KeyScan whole, Survivors survivors) {
-        long allowed = Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom() - log.headroom() / 4);
+        long allowed = room.allowedBytes();
         if (before.cleanBytes() + before.dirtyBytes() <= allowed / 2) {
             return WatchedFuture.completedFuture(whole);
         }
+        return plan(whole, survivors, allowed).thenCompose(plan -> {
+            if (!plan.isFull() || plan.endOffset() >= whole.endOffset()) {
+                room.plan(allowed);
+                return WatchedFuture.completedFuture(whole);
+            }
+            if (!before.hasMessagesElsewhereFrom(plan.endOffset())) {
+                return endEarly(plan, whole, allowed);
+            }
+            survivors.relyOnNoSuccessor(before::isElsewhere, 0);
+            return plan(whole, survivors, allowed).thenCompose(safer -> endEarly(safer, whole, allowed));
+        });
+    }
+
+    private CompletableFuture<CopyPlan> plan(KeyScan whole, Survivors survivors, long allowed) {
         var plan = new CopyPlan(survivors, host.format(), allowed);
         return reread(
                         open.firstMessageOffset(),
                         offset -> offset < whole.endOffset() && !plan.isFull(),
                         (batches, from, aborts) ->
                                 WatchedFuture.runAsync(() -> plan.add(batches, from, aborts), host.worker()))
-                .thenCompose(_ -> {
-                    if (!plan.isFull() || plan.endOffset() >= whole.endOffset()) {
-                        plannedBytes = allowed;
-                        return WatchedFuture.completedFuture(whole);
-                    }
-                    if (isBackedUpApartBeyond(plan.endOffset())) {
-                        return WatchedFuture.completedFuture(whole);
-                    }
-                    KeyScan part = scanUpTo(plan.endOffset());
-                    return scanKeys(part).thenApply(_ -> {
-                        plannedBytes = part.endOffset() > before.dirtyOffset() ? allowed : 0;
-                        return plannedBytes > 0 ? part : whole;
-                    });
-                });
+                .thenApply(_ -> plan);
     }
 
-    /** Another journal's backup may be older than the copy's. A restore would then have neither a key's removed value nor its successor. */
-    private boolean isBackedUpApartBeyond(long offset) {
-        return node.part(journal.id(), BackupPart.class) != null
-                && before.piece().history().stream()
-                        .anyMatch(row -> row.journal() != journal.id() && row.endOffset() > offset);
+    private CompletableFuture<KeyScan> endEarly(CopyPlan plan, KeyScan whole, long allowed) {
+        KeyScan part = scanUpTo(plan.endOffset());
+        return scanKeys(part).thenApply(_ -> {
+            if (part.endOffset() <= before.dirtyOffset()) {
+                return whole;
+            }
+            room.plan(allowed);
+            return part;
+        });
     }
 
     private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
@@ -251,6 +256,7 @@ final class CleaningPass {
     private CompletableFuture<Void> copy(KeyScan scan, Survivors survivors) {
         long start = open.firstMessageOffset();
         long end = scan.endOffset();
+        survivors.relyOnNoSuccessor(before::isElsewhere, end);
         survivors.leaveUnjudged(scan.unscannedFrom(), end);
         var writer =
                 new CopyWriter(route.partitionId(), start, end, survivors, host, topic.batchLimit(), freeNumbers());
@@ -318,10 +324,7 @@ final class CleaningPass {
             return WatchedFuture.completedFuture(null);
         }
         writtenBytes += entries.stream().mapToLong(Payload::sizeBytes).sum();
-        require(
-                writtenBytes <= Math.max(ALWAYS_AFFORDABLE_BYTES, log.headroom())
-                        || (writtenBytes <= plannedBytes && log.headroom() > Headroom.FULL),
-                "the disks are short of space");
+        require(room.allows(writtenBytes), "the disks are short of space");
         return appendAtTurn(() -> entries);
     }
 

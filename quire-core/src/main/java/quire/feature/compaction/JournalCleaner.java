@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.feature.tiering.backup.BackupPart;
+import quire.model.Headroom;
 import quire.model.PieceIds;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
@@ -49,6 +50,10 @@ final class JournalCleaner implements JournalPart {
     private final Map<Long, Long> unfinishedCopies = new TreeMap<>();
 
     private final Map<Long, Long> deadEnds = new HashMap<>();
+
+    /** By piece, for those whose last pass ran out of room. See {@link CopyRoom#found}. */
+    private final Map<Long, Long> roomsFound = new HashMap<>();
+
     private @Nullable ControlLog log;
 
     /** Where the log ended when this leader last finished a pass or dropped a copy. */
@@ -95,10 +100,12 @@ final class JournalCleaner implements JournalPart {
             case Payload.SealPieces(var ids) -> {
                 ids.forEach(schedule::forget);
                 ids.forEach(deadEnds::remove);
+                ids.forEach(roomsFound::remove);
             }
             case Payload.DeletePartitions(var ids) -> {
                 ids.forEach(schedule::forget);
                 ids.forEach(deadEnds::remove);
+                ids.forEach(roomsFound::remove);
                 ids.forEach(unfinishedCopies::remove);
             }
             default -> {}
@@ -147,6 +154,7 @@ final class JournalCleaner implements JournalPart {
     public void onLeadershipEnded() {
         log = null;
         deadEnds.clear();
+        roomsFound.clear();
     }
 
     @Override
@@ -210,7 +218,8 @@ final class JournalCleaner implements JournalPart {
                 && !(node.part(journal.id(), BackupPart.class) instanceof BackupPart backups
                         && backups.holdsCleaningOf(route.partitionId()))
                 && journal.replica().state().partition(pieceId) instanceof Partition open) {
-            return new CleaningPass(node, journal, log, topic, route, open, deadEnds);
+            return new CleaningPass(
+                    node, journal, log, topic, route, open, deadEnds, roomsFound.getOrDefault(pieceId, Headroom.AMPLE));
         }
         schedule.restUntil(pieceId, journal.nowMillis() + REST_MILLIS);
         return null;
@@ -229,6 +238,11 @@ final class JournalCleaner implements JournalPart {
             } else if (!hasCleaned) {
                 rest = Math.max(pass.restForQueuesMillis(), new CleaningRules(topic.cleanup()).recheckMillis());
             }
+        }
+        if (hasCleaned) {
+            roomsFound.remove(pieceId);
+        } else if (pass.roomFound() != Headroom.AMPLE) {
+            roomsFound.put(pieceId, pass.roomFound());
         }
         if (log != null) {
             appendedEnd = journal.replica().end();

@@ -73,6 +73,24 @@ record PieceSnapshot(
         return own.retainedBytes() + piece.bytesInHistory() - cleanBytes();
     }
 
+    boolean hasMessagesElsewhereFrom(long offset) {
+        return piece.history().stream().anyMatch(row -> isDirtyElsewhere(row) && row.endOffset() > offset);
+    }
+
+    /** Whether an uncleaned message lies in another journal. */
+    boolean isElsewhere(long offset) {
+        for (SealedPiece row : piece.history()) {
+            if (isDirtyElsewhere(row) && row.startOffset() <= offset && offset < row.endOffset()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isDirtyElsewhere(SealedPiece row) {
+        return isDirty(row) && row.journal() != own.journal();
+    }
+
     long oldestDirtyMillis() {
         for (SealedPiece row : piece.history()) {
             if (isDirty(row)) {

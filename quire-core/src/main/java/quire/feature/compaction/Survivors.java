@@ -3,6 +3,7 @@ package quire.feature.compaction;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import quire.model.entry.CommittedBatch;
 import quire.spi.BatchFormat;
 import quire.spi.BatchFormat.KeyDigest;
@@ -30,6 +31,7 @@ final class Survivors {
     private final LongSet successors = new LongOpenHashSet();
 
     private long lastTombstone = Cleaning.NO_TOMBSTONE;
+    private LongPredicate staysElsewhere = _ -> false;
 
     Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo) {
         this.latest = latest;
@@ -69,10 +71,25 @@ final class Survivors {
         }
     }
 
+    /**
+     * A pass that ends early knows later keys. But another journal may lose a successor that stays there, or have an older backup, and the key
+     * would be left with no value. So what only such a one supersedes is a leftover.
+     *
+     * @param copiedEnd the successors before it go into the copy
+     */
+    void relyOnNoSuccessor(LongPredicate inAnotherJournal, long copiedEnd) {
+        staysElsewhere = offset -> offset >= copiedEnd && inAnotherJournal.test(offset);
+    }
+
+    private boolean isSpared(Records record) {
+        long successor = record.key() instanceof KeyDigest key ? latest.get(key) : -1;
+        return jobs.spares(record.offset()) || (successor > record.offset() && staysElsewhere.test(successor));
+    }
+
     /** It changes nothing, and overlooks the tombstones that stay beyond their time. */
     boolean isLikelyToInclude(Records record) {
         long offset = record.offset();
-        return jobs.spares(offset)
+        return isSpared(record)
                 || (record.key() instanceof KeyDigest key
                         && latest.get(key) <= offset
                         && (!record.isTombstone() || offset >= tombstonesFrom));
@@ -85,7 +102,7 @@ final class Survivors {
         if (key != null && latest.get(key) <= offset && (!record.isTombstone() || keepsTombstone(key, offset))) {
             return true;
         }
-        if (!jobs.spares(offset)) {
+        if (!isSpared(record)) {
             jobs.noteRemoved(offset);
             if (key != null && offset < earlierLeftoversTo && !record.isTombstone()) {
                 successors.add(latest.get(key));

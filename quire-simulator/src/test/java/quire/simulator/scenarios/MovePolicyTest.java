@@ -83,6 +83,24 @@ class MovePolicyTest {
     }
 
     @Test
+    void aCompactedPartitionGoesHomeOnlyOnceItsBurstIsCleaned() {
+        var cluster = cluster(4);
+        var settings = Map.of(Topic.LEADER_MOVES, "true", "cleanup.policy", "compact", "segment.ms", "120000");
+        var table = cluster.createTopic("a.prices", 1, settings);
+        Skew skew = Skew.hot(cluster, table);
+        cluster.runUntil(() -> areIn(HOT, table), ofSeconds(5));
+        skew.stop();
+        IntStream.range(0, 12)
+                .forEach(_ ->
+                        table.getFirst().produce("tea=" + "x".repeat(150_000)).awaitAcknowledged());
+
+        cluster.runFor(ofSeconds(100));
+        assertThat(table.getFirst().row().kind()).isEqualTo(HOT);
+
+        cluster.runUntil(() -> areIn(QUIET, table), ofSeconds(200));
+    }
+
+    @Test
     void aPartitionThatAnOperatorHasMovedIsNotSentStraightHome() {
         var cluster = cluster(3);
         var partition = tenant(cluster, "a").getFirst();
