@@ -44,6 +44,9 @@ final class QuotaWorkload implements Workload {
         /** The journals that it has counted by other nodes' word. */
         final Set<Integer> counted = new HashSet<>();
 
+        /** What was told by node, before the finalisation, may count twice until its journals have been loaded, however late that is. */
+        boolean hasHeardByNode;
+
         FrontEnd(RateMeter meter, GroupHoldings holdings) {
             this.meter = meter;
             this.holdings = holdings;
@@ -117,7 +120,8 @@ final class QuotaWorkload implements Workload {
     }
 
     private void checkCounts(NodeProcess process, FrontEnd frontEnd) {
-        if (!isLimited(process) || !process.broker.cluster().versions().allows(3)) {
+        frontEnd.hasHeardByNode |= !cluster.consensus.committed().versions().allows(3);
+        if (!isLimited(process) || frontEnd.hasHeardByNode) {
             frontEnd.counted.clear();
             return;
         }
