@@ -104,6 +104,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     /** Given how long a command's client has been silent. */
     public volatile LongPredicate isOvertaken = _ -> false;
 
+    /** Holds the answers to commands, which have taken effect by then. */
+    public volatile CompletableFuture<Boolean> leadersHeard = CompletableFuture.completedFuture(true);
+
     /** What {@link #confirmRevocations} answers. */
     public volatile AdminResult revocationsHeard = AdminResult.OK;
 
@@ -403,10 +406,13 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public CompletableFuture<List<AdminResult>> administer(
             List<AdminCommand> commands, long timeoutMillis, RequestCancellation cancellation) {
         return ask(() -> commands.stream()
-                .map(command -> !cancellation.isGone()
-                        ? (isOvertaken.test(cancellation.silentMillis()) ? AdminResult.OVERTAKEN : carryOut(command))
-                        : AdminResult.refused(AdminResult.Code.TIMED_OUT, "nobody waits"))
-                .toList());
+                        .map(command -> !cancellation.isGone()
+                                ? (isOvertaken.test(cancellation.silentMillis())
+                                        ? AdminResult.OVERTAKEN
+                                        : carryOut(command))
+                                : AdminResult.refused(AdminResult.Code.TIMED_OUT, "nobody waits"))
+                        .toList())
+                .thenCompose(results -> leadersHeard.thenApply(_ -> results));
     }
 
     private AdminResult carryOut(AdminCommand command) {

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -145,6 +147,15 @@ class SelfServiceTest {
         assertThat(logsIn("acme", SecureServer.PASSWORD)).isFalse();
         assertThatThrownBy(() -> full.call(new DescribeClusterRequestData(), ApiMessage.class))
                 .isInstanceOf(java.io.UncheckedIOException.class);
+    }
+
+    /** A connection whose login has gone is otherwise closed within two seconds. */
+    @Test
+    void anOwnerThatChangesItsOwnPasswordIsAnsweredThoughTheLeadersTakeSecondsToHear() {
+        node.broker.leadersHeard = new CompletableFuture<Boolean>().completeOnTimeout(true, 4, TimeUnit.SECONDS);
+
+        assertThat(set(full, "acme", Scram.SHA_512, "newer")).isEmpty();
+        assertThat(full.isClosedByServer()).isTrue();
     }
 
     @Test
