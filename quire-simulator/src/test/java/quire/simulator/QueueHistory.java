@@ -29,6 +29,7 @@ final class QueueHistory {
         long lockedAt;
         boolean isGivenUp;
         boolean isOvertaken;
+        boolean isLast;
 
         Holding(long offset, int leaderEpoch, long deliveredAt, long epochs) {
             this.epochs = epochs;
@@ -48,12 +49,16 @@ final class QueueHistory {
         long finishedAt = Long.MAX_VALUE;
         long releasedAt = Long.MAX_VALUE;
         long backsOffUntil;
+
+        /** Its release ended its last delivery, so it has no back-off, and only a redrive brings it back. */
+        boolean isParked;
     }
 
     final SimulatedPartition partition;
     final String group;
     final Map<String, String> values;
     boolean isStarted;
+    boolean mayBeRedriven;
 
     private final World world;
     private final QueueSettings settings;
@@ -141,7 +146,7 @@ final class QueueHistory {
                 "was delivered before it was stable");
         require(job.finishedAt > askedAt, offset, "was delivered after its acceptance or rejection was confirmed");
         require(
-                job.releasedAt > askedAt || now + SLACK >= job.backsOffUntil,
+                job.releasedAt > askedAt || now + SLACK >= job.backsOffUntil || (job.isParked && mayBeRedriven),
                 offset,
                 "was delivered during its back-off");
         require(
@@ -169,6 +174,7 @@ final class QueueHistory {
                 && partition.route().clientEpoch(partition.row().epoch()) == leaderEpoch;
         job.mayBeDead |= deliveries == settings.maxDeliveries();
         job.holdings.add(new Holding(offset, leaderEpoch, now, isCurrent ? epochs() : -1));
+        job.holdings.getLast().isLast = deliveries == settings.maxDeliveries();
         return job.holdings.getLast();
     }
 
@@ -200,6 +206,7 @@ final class QueueHistory {
                 }
                 case RELEASE -> {
                     job.releasedAt = world.now();
+                    job.isParked = holding.isLast;
                     job.backsOffUntil = sentAt + settings.backoffMillis() * World.MILLI;
                 }
                 case RENEW -> holding.lockedAt = sentAt;

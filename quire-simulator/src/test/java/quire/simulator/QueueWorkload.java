@@ -102,6 +102,7 @@ final class QueueWorkload implements Workload {
             return;
         }
         if (queue.latestParked() > 0 && queue.isUnderLoad() && random.chance(0.3)) {
+            queue.mayBeRedriven = true;
             var redrive = new QueueOrder(queue.partition.id(), QueueOrder.Verb.REDRIVE, random.nextInt(3));
             var _ = via.broker.service(QueueDesk.class).order(queue.group, 0, List.of(redrive));
         }
