@@ -34,6 +34,9 @@ public final class Bench {
     private final CpuClock cpu;
     private final List<Trial> trials = new ArrayList<>();
 
+    /** Which of the trials is the search's latest good hold, or -1. */
+    private int lastHeld = -1;
+
     private Bench(BenchOptions options, BenchProgress progress, Generator generator, CpuClock cpu) {
         this.options = options;
         this.progress = progress;
@@ -130,7 +133,7 @@ public final class Bench {
             sideLoads.start(measureFrom, measureFrom + options.duration.toNanos());
             trials.add(trial(options.rate, warmup, options.duration, false));
         }
-        Trial result = trials.removeLast();
+        Trial result = trials.remove(lastHeld < 0 ? trials.size() - 1 : lastHeld);
         return new BenchReport(
                 options.describe(),
                 List.of(options.workload.shard),
@@ -164,10 +167,15 @@ public final class Bench {
             trial(options.startRate, options.warmup.minus(LEAD_IN), LEAD_IN, false);
         }
         return RateSearch.find(
-                options.startRate,
-                options.growth,
-                rate -> attempt("probing", rate, options.probe),
-                rate -> attempt("holding", rate, options.duration));
+                options.startRate, options.growth, rate -> attempt("probing", rate, options.probe), this::hold);
+    }
+
+    private boolean hold(long rate) {
+        boolean held = attempt("holding", rate, options.duration);
+        if (held) {
+            lastHeld = trials.size() - 1;
+        }
+        return held;
     }
 
     private boolean attempt(String verb, long rate, Duration duration) {

@@ -4,12 +4,13 @@ import java.util.function.LongPredicate;
 
 /**
  * Looks for the sustained rate. Short probes bracket it and narrow it down; only a full-length hold decides it. When a
- * hold fails, the next is lower, never the same.
+ * hold fails, the next is lower, never the same. If the first passes, the probes may have been unlucky, so holds climb until one fails.
  */
 final class RateSearch {
     static final long LOWEST_RATE = 100;
     private static final double PRECISION = 1.08;
     private static final double FIRST_STEP_DOWN = 0.9;
+    private static final double STEP_UP = 1.1;
 
     private RateSearch() {}
 
@@ -49,9 +50,14 @@ final class RateSearch {
         double step = FIRST_STEP_DOWN;
         for (long rate = good; rate >= LOWEST_RATE; rate = Math.round(rate * step), step *= 0.95) {
             if (hold.test(rate)) {
-                return rate;
+                return rate == good ? climb(rate, hold) : rate;
             }
         }
         return 0;
+    }
+
+    private static long climb(long held, LongPredicate hold) {
+        long next = (long) Math.ceil(held * STEP_UP);
+        return hold.test(next) ? climb(next, hold) : held;
     }
 }

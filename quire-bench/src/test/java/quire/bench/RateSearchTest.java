@@ -30,10 +30,16 @@ class RateSearchTest {
     void smallStepsNeverOfferMuchMoreThanTheClusterCarries() {
         List<Long> tried = new ArrayList<>();
 
-        long found = RateSearch.find(10_000, 1.15, rate -> tried.add(rate) && rate <= 73_000, _ -> true);
+        long found = RateSearch.find(10_000, 1.15, rate -> tried.add(rate) && rate <= 73_000, rate -> rate <= 73_000);
 
         assertThat(found).isBetween(67_000L, 73_000L);
         assertThat(tried).allMatch(rate -> rate <= 73_000 * 1.15);
+    }
+
+    @Test
+    void unluckyProbesDoNotCapTheResult() {
+        assertThat(RateSearch.find(10_000, 1.2, rate -> rate < 10_000, rate -> rate <= 73_000))
+                .isBetween(66_000L, 73_000L);
     }
 
     @Test

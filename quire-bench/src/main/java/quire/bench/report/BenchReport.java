@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param options the command line's options, defaults included
  * @param sustainedRate what the search found, 0 if no rate held, or null if the rate was fixed
- * @param result the trial at the fixed rate, or the search's last
- * @param search every trial that came before it
+ * @param result the trial at the fixed rate, or at the sustained rate, or else the search's last
+ * @param search every other trial, in order
  * @param quietLeaders over the tenants that were never hot, and use the generator's own client
  * @param sideLoads the figures of what ran beside the workload, by name
  */
