@@ -101,7 +101,7 @@ class PinnedCluster(Cluster):
         self.tools = tempfile.TemporaryDirectory(prefix="rig-")
         self.launcher = Path(self.tools.name, "quire")
         self.cores_by_node, self.racks = cores_by_node, racks
-        share = len(set().union(*cores_by_node)) // len(cores_by_node)
+        share = max(1, len(set().union(*cores_by_node)) // len(cores_by_node))
         self.environment = {"JAVA_OPTS": f"{java_opts} {options.java_opts}", "QUIRE_CORES": str(share)}
         if flush_micros and is_in_memory(self.folder):
             self.environment["LD_PRELOAD"] = slow_flush(self.tools.name, flush_micros)
