@@ -24,6 +24,7 @@ with "SASL authentication failed", and the other crashed twice and read nothing 
 - kafkajs never replaces the broker that is spelt like its bootstrap address. A name is so given in other capitals, and an IPv4 address in its IPv6 form. Node.js accepts that form under TLS only if the certificate has it, so development
   certificates now do. A trailing dot passes its check of the certificate, but doesn't resolve.
 - A refresh goes over any open connection, and one that has never written gets the true names. Such a connection is closed once it has been idle for 8 s, so that it isn't chosen.
+  At first that spared one which had asked only about a topic in one journal. An independent test then lost 6 to 8 messages at one move, from producers that went on to a second small topic.
 - **The producer that once never ended.** If a node refuses a connection, the brokers before it stay in the `send`'s list, unanswered. The retry connects those old objects again, and `disconnect()` knows only the new ones. The open socket
   keeps Node.js alive until the node closes it, which took ten minutes. While leaders change, a node now closes a kafkajs producer's connection after 8 s of silence.
 - A machine may not resolve the other spelling: musl reads `/etc/hosts` with its case, and a kernel may lack IPv6. kafkajs then asks its bootstrap node on a new connection, and gets the true names. With those spellings made unreachable, no `send` failed, and about as many messages were lost as on 0.3.0.

@@ -24,3 +24,7 @@
 **Left.** `quire tenant` still makes its survey, since it may be talking to a node of 0.3.0. A topic whose own deletion timed out is no longer in the catalog, so its journal doesn't hold up a later revocation.
 
 **Tests.** `UnheardRevocationTest`, `SelfServiceTest.aRemovalThatFindsNothing…` and `UnheardRevocationCommandTest`. The simulator's `AccessWorkload` checks every leader at each confirmation.
+
+**A fetch that was already waiting.** An independent test of this fix found that a parked fetch was still given messages that were written after the confirmation, in 5 of 5 runs.
+A login was checked only as a request began, and once a second. Fetches and share fetches now check it again once they have gathered their records.
+Test: `FormerTenantTest.norDoesItsWaitingFetchGet…`.

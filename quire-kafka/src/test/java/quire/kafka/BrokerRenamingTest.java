@@ -70,6 +70,17 @@ class BrokerRenamingTest {
         assertThat(client.isClosedByServer()).isTrue();
     }
 
+    /** Its producer may go on to write to a second small topic, on another node. */
+    @Test
+    void norIsOneThatHasAskedOnlyAboutASmallTopic() {
+        try (var bootstrap = new RawClient(node.port)) {
+            bootstrap.send(new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(SMALL))), 6);
+            bootstrap.receive(MetadataResponseData.class);
+
+            assertThat(bootstrap.isClosedByServer()).isTrue();
+        }
+    }
+
     @Test
     void aProducerWhoseTopicsShareAJournalGetsTheTrueNames() {
         write();

@@ -3,6 +3,7 @@ package quire.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +14,10 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.Change;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantId;
@@ -43,6 +46,28 @@ class FormerTenantTest {
 
         assertThat(old.isClosedByServer()).isTrue();
         assertThat(broker.cluster().catalog().topicsOf("acme")).isEmpty();
+    }
+
+    @Test
+    void norDoesItsWaitingFetchGetWhatIsWrittenAfterwards() {
+        Topic topic = broker.createTopic("acme.orders", 1);
+        old.send(Requests.fetch(topic, 0));
+        TestServer.await("the fetch is parked", () -> node.server.stats().parkedFetches() == 1);
+
+        broker.putTenant("acme", List.of(), Map.of());
+        broker.append(
+                topic, 0, new BatchBytes(Utils.toArray(Requests.batch("secret").buffer())), 0, _ -> {});
+
+        assertThat(valuesUnlessClosed()).isEmpty();
+    }
+
+    /** A revoked login's connections are closed once a second. */
+    private List<String> valuesUnlessClosed() {
+        try {
+            return Requests.values(old.receive(FetchResponseData.class));
+        } catch (UncheckedIOException _) {
+            return List.of();
+        }
     }
 
     @Test

@@ -66,6 +66,14 @@ public final class BrokerRenaming {
         if (!request.software().skipsAnsweredBrokers(request.header())) {
             return;
         }
+        if (!request.isFromKafkajsProducer()) {
+            // It may be a producer's all the same, which asks about more topics later. kafkajs asks over any open
+            // connection, so this one mustn't stay among them.
+            if (!request.isFromMember()) {
+                request.closeIfIdleFor(IDLE_SECONDS);
+            }
+            return;
+        }
         List<Route> routes = found.stream()
                 .flatMap(Stream::ofNullable)
                 .flatMap(topic -> IntStream.range(0, topic.partitionCount())
@@ -76,17 +84,11 @@ public final class BrokerRenaming {
                 .allMatch(route -> route.journal() == routes.getFirst().journal() && !hasChangedNode(route, routing))) {
             return;
         }
-        if (request.isFromKafkajsProducer()) {
-            long withinNanos = Math.max(STALE_NANOS, changes.nanosSince(request.connectedNanos()));
-            if (routes.stream()
-                    .anyMatch(route -> hasChangedNode(route, routing)
-                            || changes.hasChanged(journalOf(route, routing), withinNanos))) {
-                rename(brokers, hashOfLeaders(routes, routing));
-            }
-        } else if (!request.isFromMember()) {
-            // It may be a producer's all the same. kafkajs asks over any open connection, so this one mustn't stay
-            // among them.
-            request.closeIfIdleFor(IDLE_SECONDS);
+        long withinNanos = Math.max(STALE_NANOS, changes.nanosSince(request.connectedNanos()));
+        if (routes.stream()
+                .anyMatch(route ->
+                        hasChangedNode(route, routing) || changes.hasChanged(journalOf(route, routing), withinNanos))) {
+            rename(brokers, hashOfLeaders(routes, routing));
         }
     }
 

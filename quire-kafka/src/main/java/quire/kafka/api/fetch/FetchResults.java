@@ -105,10 +105,18 @@ final class FetchResults {
 
     /** Nothing may be examined after this. Unless the wait is over at once, {@link #refuseUnconfirmed} comes when it is. */
     void requireLeaderships(LeadershipWait wait) {
+        refuseIfRevoked();
         for (FetchPartitionResult result : results) {
             if (!result.isRefused() && result.source instanceof Location.Here here) {
                 wait.require(here.route().journal(), here.journal());
             }
+        }
+    }
+
+    /** A fetch may have waited since before its login was revoked, and then gathered what was written after that was confirmed. */
+    private void refuseIfRevoked() {
+        if (!results.isEmpty() && session.locator.caller().isRevoked()) {
+            results.forEach(result -> fail(result, Errors.NOT_LEADER_OR_FOLLOWER));
         }
     }
 

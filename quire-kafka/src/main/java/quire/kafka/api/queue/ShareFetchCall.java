@@ -216,6 +216,7 @@ final class ShareFetchCall {
         if (isLedHere
                 && !records.isEmpty()
                 && !call.isAbandoned()
+                && !view.caller().isRevoked()
                 && view.caller().mayOnGroup(AclOperation.READ, session.group)
                 && records.loan.lease().trySend()) {
             call.allowance().billRead(records.here.topic(), records.sizeBytes());
