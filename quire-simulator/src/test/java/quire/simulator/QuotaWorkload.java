@@ -120,14 +120,15 @@ final class QuotaWorkload implements Workload {
     }
 
     private void checkCounts(NodeProcess process, FrontEnd frontEnd) {
-        frontEnd.hasHeardByNode |= !cluster.consensus.committed().versions().allows(3);
-        if (!isLimited(process) || frontEnd.hasHeardByNode) {
+        boolean isByNode = !cluster.consensus.committed().versions().allows(3);
+        frontEnd.hasHeardByNode |= isByNode;
+        if (!isLimited(process) || isByNode) {
             frontEnd.counted.clear();
             return;
         }
         for (int journal : journals) {
             long times = frontEnd.holdings.elsewhere(TENANT).members() / membersIn(journal) % MEMBERS_BASE;
-            if (times == 1) {
+            if (times == 1 || (times > 1 && frontEnd.hasHeardByNode)) {
                 frontEnd.counted.add(journal);
             } else if (frontEnd.counted.contains(journal) && !frontEnd.held.containsKey(journal)) {
                 throw world.violation("%s counts the groups of journal %d %d times", process.node, journal, times);
