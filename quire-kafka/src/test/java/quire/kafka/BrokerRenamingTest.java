@@ -5,7 +5,9 @@ import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.produce;
 
 import java.net.InetAddress;
+import java.net.SocketException;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Change;
+import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
 
 /** To whom, and when, the brokers are given other names. {@code KafkajsRetryTest} shows what kafkajs makes of them. */
@@ -109,6 +112,29 @@ class BrokerRenamingTest {
         node.broker.finishMove(node.broker.beginMove(topic, 1, 1));
 
         assertThat(brokerFor(topic.name()).rack()).isNotEqualTo(plain.rack());
+    }
+
+    @Test
+    void soDoesOneThatHasSinceMovedWithinThatNode() {
+        node.broker.setLeader(1, OTHER_NODE);
+        node.broker.setLeader(2, OTHER_NODE);
+        Topic topic = create("acme.moved", 0, 0);
+        write();
+
+        node.broker.finishMove(node.broker.beginMove(topic, 1, 1));
+        node.broker.finishMove(node.broker.beginMove(topic, 1, 2));
+
+        assertThat(brokerFor(topic.name()).rack()).isNotEqualTo(plain.rack());
+    }
+
+    @Test
+    void aProducerThatMayBeKeepingToAThrottleTimeIsNotHungUpOn() throws SocketException {
+        node.broker.putTenant("acme", List.of(), Map.of(Quota.BYTES_IN, 1000L));
+        node.broker.setLeader(1, OTHER_NODE);
+
+        write();
+
+        assertThat(client.staysSilentFor(11_000)).isTrue();
     }
 
     /** Its retry gives messages without keys to other partitions, and drops those for a node that has answered. */

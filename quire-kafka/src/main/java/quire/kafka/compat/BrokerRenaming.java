@@ -33,6 +33,9 @@ public final class BrokerRenaming {
     /** Longer than a retry waits. A client that still wants the connection opens it again. */
     private static final int IDLE_SECONDS = 8;
 
+    /** Longer than any throttle time. A producer that keeps to one is silent though it has sends waiting, and a close would fail them. */
+    private static final int THROTTLED_IDLE_SECONDS = 130;
+
     private static final int ZERO_GROUPS_IN_MAPPED_ADDRESS = 5;
 
     private final LeaderChanges changes;
@@ -50,7 +53,7 @@ public final class BrokerRenaming {
      */
     public void noteWrite(InFlightRequest request, ClientProfile client) {
         if (client == ClientProfile.KAFKAJS && changes.areUnderWay()) {
-            request.closeIfIdleFor(IDLE_SECONDS);
+            request.closeIfIdleFor(request.allowance().isMetered() ? THROTTLED_IDLE_SECONDS : IDLE_SECONDS);
         }
     }
 
@@ -79,15 +82,18 @@ public final class BrokerRenaming {
                 .flatMap(topic -> IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> routing.routes().of(topic, index)))
                 .toList();
+        boolean hasAnyChangedNode = found.stream()
+                .flatMap(Stream::ofNullable)
+                .anyMatch(topic -> IntStream.range(0, topic.partitionCount())
+                        .anyMatch(index -> hasChangedNode(topic, index, routing)));
         // A send for one journal goes to one node, and so fails or succeeds whole.
-        if (routes.stream()
-                .allMatch(route -> route.journal() == routes.getFirst().journal() && !hasChangedNode(route, routing))) {
-            return;
-        }
+        boolean spansJournals = routes.stream()
+                .anyMatch(route -> route.journal() != routes.getFirst().journal());
         long withinNanos = Math.max(STALE_NANOS, changes.nanosSince(request.connectedNanos()));
-        if (routes.stream()
-                .anyMatch(route ->
-                        hasChangedNode(route, routing) || changes.hasChanged(journalOf(route, routing), withinNanos))) {
+        if (hasAnyChangedNode
+                || (spansJournals
+                        && routes.stream()
+                                .anyMatch(route -> changes.hasChanged(journalOf(route, routing), withinNanos)))) {
             rename(brokers, hashOfLeaders(routes, routing));
         }
     }
@@ -96,10 +102,13 @@ public final class BrokerRenaming {
         return routing.topology().journal(route.journal());
     }
 
-    private static boolean hasChangedNode(Route route, Routing routing) {
+    /** A route tells only of its last move, which may have been within the node to which an earlier one brought it. */
+    private static boolean hasChangedNode(Topic topic, int index, Routing routing) {
+        Route route = routing.routes().of(topic, index);
         return route.hasMoved()
-                && routing.topology().journal(route.from()).leader()
-                        != journalOf(route, routing).leader();
+                && IntStream.of(route.from(), route.home(), topic.birthJournal(index))
+                        .anyMatch(earlier -> routing.topology().journal(earlier).leader()
+                                != journalOf(route, routing).leader());
     }
 
     private static long hashOfLeaders(List<Route> routes, Routing routing) {
