@@ -66,6 +66,7 @@ public final class SimulatedNetwork {
 
     private final SimulatedCluster cluster;
     private final World world;
+    private final VersionWatch versions;
     private final long latency;
     /** For so many nodes. */
     private final int room;
@@ -88,6 +89,7 @@ public final class SimulatedNetwork {
     SimulatedNetwork(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.world = cluster.world;
+        this.versions = new VersionWatch(cluster);
         this.latency = cluster.blueprint.networkMicros;
         this.room = Math.max(LEAST_ROOM, cluster.blueprint.nodes);
         this.cut = new boolean[room][room];
@@ -249,6 +251,7 @@ public final class SimulatedNetwork {
         MessageCodec.write(message instanceof ControlMessage.Hello hello ? withoutUnreportedLogs(hello) : message, out);
         byte[] bytes = out.toArray();
         world.absorb(Arrays.hashCode(bytes));
+        versions.onSent(sender, to, message);
         meter.accept(new Envelope(from, to, message), bytes.length);
         replicationMessages += message.lane() == Message.Lane.CONTROL || message.lane() == Message.Lane.PROBE ? 0 : 1;
         Message.Lane lane = message instanceof ReplicationMessage.Ack && isFull(from, to)
