@@ -33,9 +33,7 @@ public final class LossPreview {
                 .formatted(id, kept.node(), log.end(), Table.bytes(log.retainedBytes())));
         lines.add(shortfall(log.reach()));
         if (!log.damage().equals(Damage.NONE)) {
-            lines.add(
-                    "That log is damaged, and the damaged messages are given up. In a cluster from 0.2.0 that isn't finalised, all before them in that piece"
-                            + " is set aside too, though listed as kept, if they are groups' offsets or lie among very many aborted transactions.");
+            lines.add("That log is damaged, and the damaged messages are given up.");
         }
         for (Replica other : details.replicas()) {
             if (other.node() != kept.node()) {
