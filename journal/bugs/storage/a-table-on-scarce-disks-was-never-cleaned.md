@@ -26,6 +26,6 @@ By reading, without a bucket, an accepted loss in an earlier piece's journal can
 
 **Left.** A pass copies all survivors before its end. So a table whose oldest values are live, and have no room, still isn't cleaned. Nor is one with over 917,504 keys before the first repeats,
 or one with backups whose surplus lies in another journal.
-That needs copies that can be replaced one by one, which is another format. `CompactionTest.aTableOnScarceDisksIsCleanedThough…` is expected to fail.
+That needs copies that can be replaced one by one, which [came later](a-table-is-cleaned-a-stretch-at-a-time.md).
 
 **Tests.** `CompactionTest.aTableThatHasMadeTheDisksScarce…` and `BackupCopiesTest.aTableOnScarceDisksKeepsItsKeys…`.

@@ -82,6 +82,27 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
         return last;
     }
 
+    /** The cleaned copies that retain anything, in order. */
+    public List<SealedPiece> copies() {
+        return history.stream().filter(row -> row.isCopy() && !row.isEmpty()).toList();
+    }
+
+    /** Whether that copy has been swapped in, and retains anything. */
+    public boolean hasCopy(int copyNumber) {
+        return copies().stream().anyMatch(row -> row.number() == copyNumber);
+    }
+
+    /** Changes at each swap of copies, and is 0 if there are none. */
+    public long cleaningStamp() {
+        long stamp = 0;
+        for (int i = 0; i < history.size() && history.get(i).isCopy(); i++) {
+            stamp = history.get(i).isEmpty()
+                    ? stamp
+                    : stamp * 1_000_000_007L + history.get(i).number();
+        }
+        return stamp;
+    }
+
     /** All that is retained before this offset lies in cleaned copies. 0 if nothing does. */
     public long cleanedEnd() {
         return lastCopy() instanceof SealedPiece last ? last.endOffset() : 0;
@@ -90,14 +111,26 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
     /**
      * Lists cleaned copies in place of all that lies before their end. What they don't cover of that becomes gaps.
      *
-     * @param start the partition's, which may have moved into them while they were written, but not past them
+     * @param partitionStart it may have moved into them while they were written, but not past them
      * @param startEpoch the leader epoch at that start
      * @param remainders what is left of an earlier piece in which they end
+     * @param keptBefore the earlier copies that end by this offset stay
      */
-    public Piece withCopies(List<SealedPiece> copies, long start, int startEpoch, List<SealedPiece> remainders) {
+    public Piece withCopies(
+            List<SealedPiece> copies,
+            long partitionStart,
+            int startEpoch,
+            List<SealedPiece> remainders,
+            long keptBefore) {
+        long start = Math.max(partitionStart, keptBefore);
         long end = copies.getLast().endOffset();
-        List<SealedPiece> rows = new ArrayList<>();
+        List<SealedPiece> kept =
+                copies().stream().filter(row -> row.endOffset() <= keptBefore).toList();
+        List<SealedPiece> rows = new ArrayList<>(kept);
         OffsetGaps around = gaps.from(end);
+        for (OffsetGaps.Gap gap : gaps.all()) {
+            around = gap.to() <= keptBefore ? around.with(gap.from(), gap.to()) : around;
+        }
         long covered = start;
         for (SealedPiece copy : copies) {
             long from = Math.max(gaps.skip(start), copy.startOffset());
@@ -111,8 +144,12 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
             }
         }
         for (SealedPiece row : history) {
-            rows.add(
-                    row.endOffset() <= end ? row.emptied() : remainders.stream().reduce(row, this::trimmed));
+            if (!kept.contains(row)) {
+                rows.add(
+                        row.endOffset() <= end
+                                ? row.emptied()
+                                : remainders.stream().reduce(row, this::trimmed));
+            }
         }
         return withHistory(List.copyOf(rows)).withGaps(around);
     }
@@ -128,7 +165,8 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
     /** In the history after one of its pieces. */
     public long bytesAfter(int pieceNumber) {
         return history.stream()
-                .filter(row -> row.number() > pieceNumber)
+                .dropWhile(row -> row.number() != pieceNumber)
+                .skip(1)
                 .mapToLong(SealedPiece::retainedBytes)
                 .sum();
     }

@@ -15,6 +15,7 @@ final class CopySwap {
     static @Nullable List<Partition> copiesOf(Payload.SwapInCopies swap, Partition open, JournalState state) {
         long start = open.firstRetainedOffset();
         if (open.piece().sealed()
+                || !fitsBetweenKeptCopies(swap, open)
                 || open.firstMessageOffset() >= swap.copies().getLast().endOffset()
                 || !swap.gaps().from(start).equals(open.piece().gaps().from(start))) {
             return null;
@@ -34,6 +35,22 @@ final class CopySwap {
         return copies;
     }
 
+    /** A swap whose append had timed out may have come between. */
+    private static boolean fitsBetweenKeptCopies(Payload.SwapInCopies swap, Partition open) {
+        if (swap.keptBefore() == 0 && swap.keptUntil() == 0) {
+            return true;
+        }
+        long end = swap.copies().getLast().endOffset();
+        long cleanedEnd = open.piece().cleanedEnd();
+        return (swap.keptUntil() == 0 ? cleanedEnd <= end : cleanedEnd == swap.keptUntil())
+                && open.firstUncleanedOffset() >= swap.keptBefore()
+                && open.piece().copies().stream().noneMatch(row -> spans(row, swap.keptBefore()) || spans(row, end));
+    }
+
+    private static boolean spans(SealedPiece row, long offset) {
+        return row.startOffset() < offset && offset < row.endOffset();
+    }
+
     /** They are sealed first, since other threads read them as soon as they are listed. */
     static void list(Payload.SwapInCopies swap, Partition open, List<Partition> copies) {
         long start = open.firstRetainedOffset();
@@ -44,6 +61,6 @@ final class CopySwap {
             rows.add(copy.asSealedPiece(swap.journal())
                     .cutAt(copy.startOffset(), copy.retainedBytes(), oldestMillis, copy.startEpoch()));
         }
-        open.listCopies(rows, swap.remainders());
+        open.listCopies(rows, swap.remainders(), swap.keptBefore());
     }
 }

@@ -126,9 +126,9 @@ public final class Partition implements PieceView {
         piece = changed;
     }
 
-    void listCopies(List<SealedPiece> copies, List<SealedPiece> remainders) {
+    void listCopies(List<SealedPiece> copies, List<SealedPiece> remainders, long keptBefore) {
         int firstEpoch = piece.oldestRetained() instanceof SealedPiece oldest ? oldest.startEpoch() : startEpoch;
-        piece = piece.withCopies(copies, firstRetainedOffset(), firstEpoch, remainders);
+        piece = piece.withCopies(copies, firstRetainedOffset(), firstEpoch, remainders, keptBefore);
         forgetLimit();
     }
 

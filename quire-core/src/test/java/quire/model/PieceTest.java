@@ -12,7 +12,7 @@ class PieceTest {
         var first = new SealedPiece(-1, 0, 0, 46, 1132, 0, 0, 1, 4);
         var second = new SealedPiece(-2, 0, 46, 90, 1000, 0, 0, 5, 5);
 
-        Piece swapped = Piece.FIRST.withCopies(List.of(first, second), 11, 3, List.of());
+        Piece swapped = Piece.FIRST.withCopies(List.of(first, second), 11, 3, List.of(), 0);
 
         assertThat(swapped.history()).extracting(SealedPiece::startEpoch).containsExactly(3, 5);
     }
@@ -20,7 +20,7 @@ class PieceTest {
     @Test
     void aCopyThatProvesSmallerAtTheSameStartIsFreedAgain() {
         var copy = new SealedPiece(-1, 0, 0, 46, 1132, 0, 0, 1, 1);
-        Piece swapped = Piece.FIRST.withCopies(List.of(copy), 11, 1, List.of());
+        Piece swapped = Piece.FIRST.withCopies(List.of(copy), 11, 1, List.of(), 0);
         SealedPiece confirmed = swapped.unfreed().getFirst().freed();
 
         Piece measured = swapped.trimmedTo(confirmed).trimmedTo(confirmed.cutAt(11, 642, 0, 1));

@@ -57,6 +57,8 @@ class SizeLimitAcrossSwapsTest {
                 -1,
                 0,
                 0,
+                0,
+                0,
                 0));
         return requireNonNull(orders().piece().oldestRetained());
     }

@@ -120,9 +120,18 @@ final class CleaningHistory {
     void onSwap(Payload.SwapInCopies swap, List<SealedPiece> pieces) {
         notePolicy();
         history.noteWhatIsDue();
-        batches = swap.copies().stream()
+        List<BatchBytes> made = swap.copies().stream()
                 .map(copy -> new CopyId(swap.journal(), PieceIds.of(partition.id(), copy.number())))
                 .flatMap(id -> Objects.requireNonNull(unswapped.remove(id)).stream())
+                .toList();
+        long madeEnd = endOf(made.getLast());
+        batches = Stream.of(
+                        batches.stream()
+                                .filter(batch ->
+                                        endOf(batch) <= swap.keptBefore() && endOf(batch) > history.startOffset()),
+                        made.stream(),
+                        batches.stream().filter(batch -> swap.keptUntil() > 0 && batch.baseOffset() >= madeEnd))
+                .flatMap(some -> some)
                 .toList();
         NavigableMap<Long, KeyedRecord> kept = new TreeMap<>();
         for (BatchBytes batch : batches) {
@@ -139,11 +148,17 @@ final class CleaningHistory {
         List<KeyedRecord> written = withoutAborted(history.records(history.startOffset(), end));
         world.reachIf(written.size() < end - history.startOffset(), Situation.ABORTED_MESSAGE_CLEANED_AWAY);
         List<KeyedRecord> later = laterKeysKnownToAPassEndingAt(end, swap.journal(), pieces);
-        Map<String, KeyedRecord> last =
-                lastOfEachKey(Stream.concat(written.stream(), later.stream()).toList());
+        // An earlier swap has answered for what it removed, by successors that may since have come to lie in another
+        // journal.
+        Map<String, KeyedRecord> last = lastOfEachKey(Stream.concat(written.stream(), later.stream())
+                .filter(record -> survives(record.offset()))
+                .toList());
+        Map<String, KeyedRecord> lastHere = lastOfEachKey(Stream.concat(written.stream(), later.stream())
+                .filter(record -> !staysElsewhere(record, swap.journal(), pieces))
+                .toList());
         written.stream()
                 .filter(record -> survives(record.offset()) && !kept.containsKey(record.offset()))
-                .forEach(record -> checkRemoval(record, last));
+                .forEach(record -> checkRemoval(record, lastHere));
         checkTable(
                 last,
                 Stream.concat(kept.tailMap(history.startOffset()).values().stream(), later.stream())
@@ -164,11 +179,15 @@ final class CleaningHistory {
         return withoutAborted(history.records(history.startOffset(), Math.max(history.startOffset(), stableAtOpen)))
                 .stream()
                 .filter(record -> record.offset() >= end)
-                .filter(record -> pieces.stream()
-                        .noneMatch(piece -> piece.journal() != journal
-                                && piece.startOffset() <= record.offset()
-                                && record.offset() < piece.endOffset()))
+                .filter(record -> !staysElsewhere(record, journal, pieces))
                 .toList();
+    }
+
+    private static boolean staysElsewhere(KeyedRecord record, int journal, List<SealedPiece> pieces) {
+        return pieces.stream()
+                .anyMatch(piece -> piece.journal() != journal
+                        && piece.startOffset() <= record.offset()
+                        && record.offset() < piece.endOffset());
     }
 
     private void keep(KeyedRecord record, BatchBytes batch, NavigableMap<Long, KeyedRecord> kept) {

@@ -178,8 +178,7 @@ final class PieceHistory {
 
     void onSwap(Payload.SwapInCopies swap, JournalState state) {
         if (state.partition(swap.pieceId()) instanceof Partition held
-                && held.piece().lastCopy() instanceof SealedPiece listed
-                && listed.number() == swap.copies().getLast().number()) {
+                && held.piece().hasCopy(swap.copies().getLast().number())) {
             if (!isOpen(swap.journal(), swap.pieceId())) {
                 throw world.violation(
                         "journal %d cleaned a piece of %s that isn't the open one", swap.journal(), partition);

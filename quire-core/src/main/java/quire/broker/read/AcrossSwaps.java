@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quire.model.WatchedFuture;
-import quire.model.entry.SealedPiece;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 import quire.storage.Replica;
@@ -27,7 +26,7 @@ record AcrossSwaps(Replica replica) {
             Supplier<CompletableFuture<T>> question,
             Predicate<T> holdsAnyway,
             CompletableFuture<T> result) {
-        int copyBefore = lastCopyOf(pieceId);
+        long stampBefore = stampOf(pieceId);
         JournalState before = replica.state();
         Partition held = before.partition(pieceId);
         long startBefore = replica.state().startOffset(pieceId);
@@ -37,7 +36,7 @@ record AcrossSwaps(Replica replica) {
             boolean isInDoubt = !result.isDone() && (failure != null || !holdsAnyway.test(answer));
             if (isInDoubt && held != null && wasFreedBySuccessor(before, held, startBefore)) {
                 result.completeExceptionally(failure != null ? failure : new IOException("the partition has moved on"));
-            } else if (isInDoubt && lastCopyOf(pieceId) != copyBefore) {
+            } else if (isInDoubt && stampOf(pieceId) != stampBefore) {
                 ask(pieceId, question, holdsAnyway, result);
             } else if (failure == null) {
                 result.complete(answer);
@@ -57,10 +56,9 @@ record AcrossSwaps(Replica replica) {
         return (held.piece().sealed() || now.piece().sealed()) && (now != held || now.startOffset() != startBefore);
     }
 
-    private int lastCopyOf(long pieceId) {
+    private long stampOf(long pieceId) {
         return replica.state().partition(pieceId) instanceof Partition held
-                        && held.piece().lastCopy() instanceof SealedPiece copy
-                ? copy.number()
+                ? held.piece().cleaningStamp()
                 : 0;
     }
 }

@@ -17,7 +17,6 @@ import quire.model.Piece;
 import quire.model.TenantBudget;
 import quire.model.Ticks;
 import quire.model.entry.CommittedBatch;
-import quire.model.entry.SealedPiece;
 import quire.partition.Partition;
 
 /**
@@ -41,13 +40,10 @@ public final class DetachedReads {
      * @param piece the open piece's own object, since ids come round
      * @param cleaning tells apart the cleanings that have reached the offset, so that nobody is given what was read before the latest
      */
-    record Position(Object piece, int cleaning, long offset) {
+    record Position(Object piece, long cleaning, long offset) {
         static Position in(Partition open, long offset) {
             Piece piece = open.piece();
-            return new Position(
-                    open,
-                    piece.lastCopy() instanceof SealedPiece copy && offset < copy.endOffset() ? copy.number() : 0,
-                    offset);
+            return new Position(open, offset < piece.cleanedEnd() ? piece.cleaningStamp() : 0, offset);
         }
     }
 

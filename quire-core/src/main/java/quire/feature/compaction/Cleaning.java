@@ -22,11 +22,11 @@ public record Cleaning(
     static final long NO_TOMBSTONE = -1;
     static final Cleaning NONE = new Cleaning(TimeMarks.NONE, TimeMarks.NONE, NO_TOMBSTONE, 0, 0);
 
-    Cleaning after(Payload.SwapInCopies swap, long nowMillis) {
+    Cleaning after(Payload.SwapInCopies swap, long cleanedEnd, long nowMillis) {
         TimeMarks kept = swap.renewedFrom() == 0 ? cleaned : cleaned.before(swap.renewedFrom());
         return new Cleaning(
                 swap.written(),
-                kept.from(swap.tombstonesFrom()).with(swap.copies().getLast().endOffset(), nowMillis),
+                kept.from(swap.tombstonesFrom()).with(cleanedEnd, nowMillis),
                 swap.lastTombstone(),
                 swap.leftoversFrom(),
                 swap.leftoversTo());

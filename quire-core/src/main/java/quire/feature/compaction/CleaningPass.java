@@ -31,7 +31,7 @@ import quire.spi.NodeContext;
  * <ol>
  *   <li>It finds how much is old enough to clean, and gives up if that isn't worth a pass.
  *   <li>It reads those messages for their keys ({@link KeyScan}).
- *   <li>It reads the partition from its start, and appends the survivors to new copies ({@link CopyWriter}).
+ *   <li>It reads the partition from its start, or the stretch that has room ({@link PassPlanner}), and appends the survivors to new copies ({@link CopyWriter}).
  *   <li>Once a controller has confirmed the topic's policy, it commits the swap. Retention then frees the sources.
  * </ol>
  *
@@ -176,7 +176,8 @@ final class CleaningPass {
             deadEnds.compute(
                     open.id(), (_, _) -> gainsAnything || scan.hasMetYoungBatch() ? null : cleanable.endOffset());
             return gainsAnything
-                    ? fitToDisks(scan, survivors)
+                    ? planner(survivors)
+                            .choose(scan)
                             .thenCompose(fitting -> copy(fitting, survivors))
                             .thenApply(_ -> true)
                     : WatchedFuture.completedFuture(false);
@@ -187,44 +188,23 @@ final class CleaningPass {
         return new KeyScan(before, limit, topic.cleanup().minLagMillis(), host.format(), latest);
     }
 
-    /** Gives a shorter scan if only that one's copy has room. If none has, the whole is tried, since the plan may be wrong. */
-    private CompletableFuture<KeyScan> fitToDisks(KeyScan whole, Survivors survivors) {
-        long allowed = room.allowedBytes();
-        if (before.cleanBytes() + before.dirtyBytes() <= allowed / 2) {
-            return WatchedFuture.completedFuture(whole);
-        }
-        return plan(whole, survivors, allowed).thenCompose(plan -> {
-            if (!plan.isFull() || plan.endOffset() >= whole.endOffset()) {
-                room.plan(allowed);
-                return WatchedFuture.completedFuture(whole);
-            }
-            if (!before.hasMessagesElsewhereFrom(plan.endOffset())) {
-                return endEarly(plan, whole, allowed);
-            }
-            survivors.relyOnNoSuccessor(before::isElsewhere, 0);
-            return plan(whole, survivors, allowed).thenCompose(safer -> endEarly(safer, whole, allowed));
-        });
-    }
-
-    private CompletableFuture<CopyPlan> plan(KeyScan whole, Survivors survivors, long allowed) {
-        var plan = new CopyPlan(survivors, host.format(), allowed);
-        return reread(
-                        open.firstMessageOffset(),
-                        offset -> offset < whole.endOffset() && !plan.isFull(),
-                        (batches, from, aborts) ->
-                                WatchedFuture.runAsync(() -> plan.add(batches, from, aborts), host.worker()))
-                .thenApply(_ -> plan);
-    }
-
-    private CompletableFuture<KeyScan> endEarly(CopyPlan plan, KeyScan whole, long allowed) {
-        KeyScan part = scanUpTo(plan.endOffset());
-        return scanKeys(part).thenApply(_ -> {
-            if (part.endOffset() <= before.dirtyOffset()) {
-                return whole;
-            }
-            room.plan(allowed);
-            return part;
-        });
+    private PassPlanner planner(Survivors survivors) {
+        return new PassPlanner(
+                before,
+                survivors,
+                room,
+                host,
+                this::reread,
+                limit -> {
+                    KeyScan part = scanUpTo(limit);
+                    return scanKeys(part).thenApply(_ -> part);
+                },
+                other -> other < journal.topology().journals().size()
+                        && journal.topology()
+                                .journal(other)
+                                .replicas()
+                                .containsAll(journal.row().replicas()),
+                node.cluster().versions().allows(3));
     }
 
     private CompletableFuture<Void> recallLeftovers(Survivors survivors) {
@@ -253,18 +233,31 @@ final class CleaningPass {
                 });
     }
 
-    private CompletableFuture<Void> copy(KeyScan scan, Survivors survivors) {
-        long start = open.firstMessageOffset();
-        long end = scan.endOffset();
-        survivors.relyOnNoSuccessor(before::isElsewhere, end);
+    private CompletableFuture<Void> copy(PassPlanner.Stretch stretch, Survivors survivors) {
+        KeyScan scan = stretch.scan();
+        long start = Math.max(open.firstMessageOffset(), before.piece().gaps().skip(stretch.keptBefore()));
+        long end = stretch.end();
+        boolean keepsCopies = stretch.keptBefore() > 0 || stretch.keptUntil() > 0;
+        survivors.relyOnNoSuccessor(offset -> (offset < start || offset >= end) && before.isElsewhere(offset));
+        survivors.cleanUpTo(scan.endOffset());
         survivors.leaveUnjudged(scan.unscannedFrom(), end);
-        var writer =
-                new CopyWriter(route.partitionId(), start, end, survivors, host, topic.batchLimit(), freeNumbers());
-        return walker.walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
-                    rereadBytes += sizeOf(batches);
-                    return WatchedFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
-                            .thenComposeAsync(this::append, node.engine());
-                })
+        var writer = new CopyWriter(
+                route.partitionId(),
+                start,
+                end,
+                survivors,
+                host,
+                topic.batchLimit(),
+                freeNumbers(),
+                bytesPerCopy(stretch));
+        return keepAsIs(0, stretch.keptBefore(), survivors)
+                .thenCompose(_ ->
+                        walker.walk(start, offset -> offset < end, host.stepBytes(), (batches, from, aborts) -> {
+                            rereadBytes += sizeOf(batches);
+                            return WatchedFuture.supplyAsync(() -> writer.pack(batches, from, aborts), host.worker())
+                                    .thenComposeAsync(this::append, node.engine());
+                        }))
+                .thenCompose(_ -> keepAsIs(end, stretch.keptUntil(), survivors))
                 .thenCompose(_ -> node.barrier().sync())
                 .thenCompose(isCurrent -> {
                     // This node's catalog may lack a change that has been confirmed, and no ping shows that it doesn't.
@@ -281,12 +274,28 @@ final class CleaningPass {
                             scan.trims(),
                             scan.remainders(),
                             scan.written(),
-                            survivors.tombstonesFrom(),
+                            keepsCopies ? 0 : survivors.tombstonesFrom(),
                             survivors.lastTombstone(),
                             survivors.leftoversFrom(),
                             survivors.leftoversTo(),
-                            survivors.renewedFrom()));
+                            survivors.renewedFrom(),
+                            stretch.keptBefore(),
+                            stretch.keptUntil()));
                 });
+    }
+
+    private long bytesPerCopy(PassPlanner.Stretch stretch) {
+        return stretch.mergesCopies() || !node.cluster().versions().allows(3)
+                ? Long.MAX_VALUE
+                : PassPlanner.bytesPerCopy(before, host);
+    }
+
+    private CompletableFuture<Void> keepAsIs(long start, long end, Survivors survivors) {
+        return reread(
+                start,
+                offset -> offset < end,
+                (batches, from, _) -> WatchedFuture.runAsync(
+                        () -> survivors.keepAsIs(batches, from, end, host.format()), host.worker()));
     }
 
     /** The queues are looked at again at the entry's turn, so that none can start between the two. */

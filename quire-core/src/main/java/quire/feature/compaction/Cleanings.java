@@ -8,7 +8,6 @@ import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
-import quire.model.entry.SealedPiece;
 import quire.spi.JournalStateMachine;
 import quire.spi.JournalView;
 import quire.spi.PieceView;
@@ -35,9 +34,8 @@ public final class Cleanings implements JournalStateMachine {
     public void apply(Entry entry) {
         if (entry.payload() instanceof Payload.SwapInCopies swap
                 && journal.partition(swap.pieceId()) instanceof PieceView open
-                && open.piece().lastCopy() instanceof SealedPiece listed
-                && listed.number() == swap.copies().getLast().number()) {
-            rows.put(open.id(), of(journal, open.id()).after(swap, entry.timeMillis()));
+                && open.piece().hasCopy(swap.copies().getLast().number())) {
+            rows.put(open.id(), of(journal, open.id()).after(swap, open.piece().cleanedEnd(), entry.timeMillis()));
         }
     }
 

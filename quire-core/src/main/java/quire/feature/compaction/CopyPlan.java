@@ -14,11 +14,16 @@ final class CopyPlan {
     private final Survivors survivors;
     private final BatchFormat format;
     private final long maxBytes;
+    private final long limitOffset;
     private double bytes;
+    private double allBytes;
+    private double bytesIfEnded;
+    private long farthestOffset;
     private long endOffset;
     private boolean removesBeyondEnd;
 
-    CopyPlan(Survivors survivors, BatchFormat format, long allowedBytes) {
+    CopyPlan(Survivors survivors, BatchFormat format, long allowedBytes, long limitOffset) {
+        this.limitOffset = limitOffset;
         this.survivors = survivors;
         this.format = format;
         // It only estimates.
@@ -34,9 +39,31 @@ final class CopyPlan {
         return endOffset;
     }
 
+    /** The latest end that there is room for. */
+    long farthestOffset() {
+        return farthestOffset;
+    }
+
+    long maxBytes() {
+        return maxBytes;
+    }
+
+    /** Of the records that it has been given. */
+    long allBytes() {
+        return (long) allBytes;
+    }
+
+    /** Of a copy that ends with the last of those. */
+    long keptBytes() {
+        return (long) bytesIfEnded;
+    }
+
     /** @param from the first batch may begin earlier */
     void add(List<CommittedBatch> batches, long from, Aborts aborts) {
         for (CommittedBatch batch : batches) {
+            if (batch.bytes().baseOffset() >= limitOffset) {
+                return;
+            }
             if (aborts.cover(batch.bytes())) {
                 removesBeyondEnd = true;
             } else if (!isFull() && !batch.bytes().isMarker()) {
@@ -62,10 +89,13 @@ final class CopyPlan {
             }
         }
         double ratio = (double) (batch.length() - BatchBytes.HEADER_BYTES) / all;
-        if (removesBeyondEnd && bytes + keptIfLast * ratio <= maxBytes) {
+        bytesIfEnded = bytes + keptIfLast * ratio;
+        if (bytesIfEnded <= maxBytes) {
+            farthestOffset = Math.min(limitOffset, batch.endOffset());
+            endOffset = removesBeyondEnd ? batch.endOffset() : endOffset;
             removesBeyondEnd = false;
-            endOffset = batch.endOffset();
         }
+        allBytes += all * ratio;
         bytes += kept * ratio;
     }
 }

@@ -27,6 +27,11 @@ final class CopyRoom {
         return Math.max(smallBytes, room - room / 4);
     }
 
+    /** Whether the plan goes only by what an earlier pass has found. */
+    boolean mayHaveGrown() {
+        return log.headroom() == Headroom.AMPLE;
+    }
+
     void plan(long bytes) {
         plannedBytes = bytes;
     }

@@ -1,10 +1,11 @@
 package quire.feature.compaction;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,14 @@ import quire.spi.CleanerHost;
  * </pre>
  *
  * <p>Each batch starts where the one before ended, so storage sees no gap. Each ends on a record, since clients stall on a reply
- * that has none at or after their offset. Where survivors lie further apart than a batch can span, another copy begins. A batch with a
+ * that has none at or after their offset. Where survivors lie further apart than a batch can span, another copy begins, as it does once one is large. A batch with a
  * survivor that is too large to be encoded anew is kept as it is, and a marker of no producer spans the offsets before it.
  */
 final class CopyWriter {
     /** The most that a record takes besides its key, value and headers. */
     private static final int RECORD_OVERHEAD_BYTES = 21;
+
+    private static final int NUMBERS_KEPT_FOR_LEAPS = 48;
 
     private static final Marker FILLER = new Marker(-1, -1, true);
 
@@ -49,11 +52,14 @@ final class CopyWriter {
     /** Several sources' survivors share a batch up to this size before compression, which may also make them a little larger. */
     private final int sharedBytes;
 
-    private final Iterator<Integer> freeNumbers;
+    private final Queue<Integer> freeNumbers;
+    private final long bytesPerCopy;
     private final List<Payload.CopyRange> copies = new ArrayList<>();
 
     /** Where the batch that is being built starts, or the next one would. */
     private long baseOffset;
+
+    private long bytesInLastCopy;
 
     private BatchFormat.@Nullable Builder building;
 
@@ -64,7 +70,9 @@ final class CopyWriter {
             Survivors survivors,
             CleanerHost host,
             int maxBytes,
-            List<Integer> freeNumbers) {
+            List<Integer> freeNumbers,
+            long bytesPerCopy) {
+        this.bytesPerCopy = bytesPerCopy;
         this.partitionId = partitionId;
         this.baseOffset = startOffset;
         this.endOffset = endOffset;
@@ -72,7 +80,7 @@ final class CopyWriter {
         this.format = host.format();
         this.maxBytes = maxBytes;
         this.sharedBytes = Math.min(host.stepBytes(), maxBytes - maxBytes / 32 - 2 * BatchBytes.HEADER_BYTES);
-        this.freeNumbers = freeNumbers.iterator();
+        this.freeNumbers = new ArrayDeque<>(freeNumbers);
     }
 
     List<Payload.CopyRange> copies() {
@@ -218,10 +226,11 @@ final class CopyWriter {
     }
 
     private void openCopy(long startOffset, List<Payload> entries) {
-        if (!freeNumbers.hasNext()) {
+        if (freeNumbers.isEmpty()) {
             throw new StepFailedException("its messages lie in too many stretches that are billions of offsets apart");
         }
-        int number = freeNumbers.next();
+        int number = freeNumbers.remove();
+        bytesInLastCopy = 0;
         copies.add(new Payload.CopyRange(number, startOffset, startOffset));
         entries.add(new Payload.OpenCopy(partitionId, number, startOffset));
     }
@@ -236,9 +245,12 @@ final class CopyWriter {
     }
 
     private void append(BatchBytes batch, List<Payload> entries) {
-        if (copies.isEmpty() || copies.getLast().endOffset() < baseOffset) {
+        if (copies.isEmpty()
+                || copies.getLast().endOffset() < baseOffset
+                || (bytesInLastCopy >= bytesPerCopy && freeNumbers.size() > NUMBERS_KEPT_FOR_LEAPS)) {
             openCopy(baseOffset, entries);
         }
+        bytesInLastCopy += batch.length();
         Payload.CopyRange copy = copies.removeLast();
         baseOffset += batch.recordCount();
         copies.add(new Payload.CopyRange(copy.number(), copy.startOffset(), baseOffset));

@@ -74,21 +74,21 @@ record PieceSnapshot(
     }
 
     boolean hasMessagesElsewhereFrom(long offset) {
-        return piece.history().stream().anyMatch(row -> isDirtyElsewhere(row) && row.endOffset() > offset);
+        return piece.history().stream().anyMatch(row -> isElsewhere(row) && row.endOffset() > offset);
     }
 
-    /** Whether an uncleaned message lies in another journal. */
+    /** Whether a message lies in another journal. */
     boolean isElsewhere(long offset) {
         for (SealedPiece row : piece.history()) {
-            if (isDirtyElsewhere(row) && row.startOffset() <= offset && offset < row.endOffset()) {
+            if (isElsewhere(row) && row.startOffset() <= offset && offset < row.endOffset()) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean isDirtyElsewhere(SealedPiece row) {
-        return isDirty(row) && row.journal() != own.journal();
+    private boolean isElsewhere(SealedPiece row) {
+        return !row.isEmpty() && row.journal() != own.journal();
     }
 
     long oldestDirtyMillis() {

@@ -3,6 +3,7 @@ package quire.feature.compaction;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import quire.model.entry.CommittedBatch;
 import quire.spi.BatchFormat;
@@ -32,6 +33,7 @@ final class Survivors {
 
     private long lastTombstone = Cleaning.NO_TOMBSTONE;
     private LongPredicate staysElsewhere = _ -> false;
+    private long cleanedEnd;
 
     Survivors(LatestOffsets latest, QueuedJobs jobs, long tombstonesFrom, long earlierLeftoversTo) {
         this.latest = latest;
@@ -42,11 +44,20 @@ final class Survivors {
 
     /** For the cleaned batches from the first leftover on, before any uncleaned key is noted. */
     void recallKeys(List<CommittedBatch> batches, long from, BatchFormat format) {
+        forEachRecord(batches, from, format, record -> {
+            if (record.key() instanceof KeyDigest key) {
+                recall(key, record.offset());
+            }
+        });
+    }
+
+    private static void forEachRecord(
+            List<CommittedBatch> batches, long from, BatchFormat format, Consumer<Records> action) {
         for (CommittedBatch batch : batches) {
             try (Records records = format.open(batch.bytes())) {
                 while (!batch.bytes().isMarker() && records.next()) {
-                    if (records.offset() >= from && records.key() instanceof KeyDigest key) {
-                        recall(key, records.offset());
+                    if (records.offset() >= from) {
+                        action.accept(records);
                     }
                 }
             }
@@ -74,11 +85,34 @@ final class Survivors {
     /**
      * A pass that ends early knows later keys. But another journal may lose a successor that stays there, or have an older backup, and the key
      * would be left with no value. So what only such a one supersedes is a leftover.
-     *
-     * @param copiedEnd the successors before it go into the copy
      */
-    void relyOnNoSuccessor(LongPredicate inAnotherJournal, long copiedEnd) {
-        staysElsewhere = offset -> offset >= copiedEnd && inAnotherJournal.test(offset);
+    void relyOnNoSuccessor(LongPredicate inAnotherJournal) {
+        staysElsewhere = inAnotherJournal;
+    }
+
+    /** No later pass reads the keys before this offset, unless they are leftovers'. */
+    void cleanUpTo(long offset) {
+        cleanedEnd = offset;
+    }
+
+    /** In place of {@link #include}, for the records of copies that the pass doesn't rewrite. */
+    void keepAsIs(List<CommittedBatch> batches, long from, long to, BatchFormat format) {
+        forEachRecord(batches, from, format, record -> {
+            if (record.offset() < to) {
+                keepAsIs(record);
+            }
+        });
+    }
+
+    private void keepAsIs(Records record) {
+        long offset = record.offset();
+        long successor = record.key() instanceof KeyDigest key ? latest.get(key) : -1;
+        if (record.key() == null || (successor > offset && (successor < cleanedEnd || offset < earlierLeftoversTo))) {
+            leaveOver(record);
+        } else if (record.isTombstone() && successor <= offset) {
+            renewIfSuccessor(offset);
+            lastTombstone = offset;
+        }
     }
 
     private boolean isSpared(Records record) {
@@ -86,13 +120,13 @@ final class Survivors {
         return jobs.spares(record.offset()) || (successor > record.offset() && staysElsewhere.test(successor));
     }
 
-    /** It changes nothing, and overlooks the tombstones that stay beyond their time. */
+    /** It changes nothing. Beside leftovers a tombstone may stay beyond its time, and so it counts on that. */
     boolean isLikelyToInclude(Records record) {
         long offset = record.offset();
         return isSpared(record)
                 || (record.key() instanceof KeyDigest key
                         && latest.get(key) <= offset
-                        && (!record.isTombstone() || offset >= tombstonesFrom));
+                        && (!record.isTombstone() || offset >= tombstonesFrom || earlierLeftoversTo > 0));
     }
 
     /** To be asked once for each record, in order. */
@@ -128,7 +162,9 @@ final class Survivors {
 
     /** In place of {@link #include}, for the last record, which always stays. */
     boolean includeLast(Records record) {
-        if (record.isTombstone()) {
+        if (record.offset() < cleanedEnd - 1) {
+            keepAsIs(record);
+        } else if (record.isTombstone()) {
             renewIfSuccessor(record.offset());
         }
         return true;

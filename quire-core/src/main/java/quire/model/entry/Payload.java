@@ -152,6 +152,8 @@ public sealed interface Payload
      * @param lastTombstone the offset of the last one that another cleaning could leave out, or -1
      * @param leftoversFrom with {@code leftoversTo}, surrounds the messages that were kept only for a queue. Both are 0 if none was.
      * @param renewedFrom the first tombstone whose leftover has just gone, or 0. From there on, tombstones' time begins anew.
+     * @param keptBefore the earlier copies that end by this offset stay
+     * @param keptUntil the end of those that stay behind the new ones, or 0 if none does
      */
     record SwapInCopies(
             int journal,
@@ -165,7 +167,9 @@ public sealed interface Payload
             long lastTombstone,
             @Since(2) long leftoversFrom,
             @Since(2) long leftoversTo,
-            @Since(2) long renewedFrom)
+            @Since(2) long renewedFrom,
+            @Since(3) long keptBefore,
+            @Since(3) long keptUntil)
             implements Payload {
         void write(ByteWriter out) {
             out.int32(journal)
@@ -179,7 +183,9 @@ public sealed interface Payload
                     .int64(lastTombstone)
                     .int64(leftoversFrom)
                     .int64(leftoversTo)
-                    .int64(renewedFrom);
+                    .int64(renewedFrom)
+                    .int64(keptBefore)
+                    .int64(keptUntil);
         }
 
         static SwapInCopies read(ByteReader in) {
@@ -191,6 +197,8 @@ public sealed interface Payload
                     in.structs(Trim::read),
                     in.structs(SealedPiece::read),
                     in.struct(TimeMarks::read),
+                    in.int64(),
+                    in.int64(),
                     in.int64(),
                     in.int64(),
                     in.int64(),

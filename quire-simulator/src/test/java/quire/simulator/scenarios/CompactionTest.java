@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.feature.compaction.Cleaner;
 import quire.feature.retention.TrimMessage;
@@ -267,7 +266,6 @@ class CompactionTest extends MovedPartitionStory {
     }
 
     @Test
-    @ExpectedToFail(value = "A pass copies all that lies before its end", withExceptions = AssertionError.class)
     void aTableOnScarceDisksIsCleanedThoughItsOldestValuesAloneWouldNotFit() {
         writeTable("lasting", 1);
         writeTable("key", 5);
@@ -275,10 +273,8 @@ class CompactionTest extends MovedPartitionStory {
         cluster.runFor(ofSeconds(1));
 
         compactPromptly();
-        cluster.runFor(ofSeconds(20));
 
-        assertThat(cluster.nodes())
-                .anyMatch(node -> node.broker().service(Cleaner.class).totals().finishedPasses() > 0);
+        assertThat(readAfter(ofSeconds(60)).size()).isEqualTo(24);
     }
 
     /** Its values take 1.8 MB. A simulated pass has room for the keys of two such tables. */

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.compaction.Cleaner;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
 import quire.simulator.SimulatedPartition;
@@ -32,7 +34,7 @@ class ScarceTablesTest extends LossStory {
         writeRounds("key", 5);
         orders.moveTo(b);
         fillWithOthers(b);
-        leaveFree(b, SCARCE);
+        leaveFree(SCARCE);
         configure(CleanupPolicy.POLICY, "compact");
         Cleaner cleaner = orders.leader().broker().service(Cleaner.class);
         cluster.runUntil(
@@ -50,13 +52,45 @@ class ScarceTablesTest extends LossStory {
         writeRounds("lasting", 2);
         orders.moveTo(b);
         IntStream.range(0, 96).forEach(_ -> write("busy=" + VALUE));
-        leaveFree(b, SCARCE);
+        leaveFree(SCARCE);
 
         configure(CleanupPolicy.POLICY, "compact");
 
         cluster.runFor(ofSeconds(20));
 
         assertThat(keys().indexOf("lasting0")).isLessThan(2);
+    }
+
+    @Test
+    void aTableIsCleanedThoughWhatIsLeftOfItsLastCopyWouldNotFit() {
+        writeRounds("key", 1);
+        writeRounds("lasting", 1);
+        configure(CleanupPolicy.POLICY, "compact");
+        cluster.runFor(ofSeconds(10));
+        configure(CleanupPolicy.POLICY, "delete");
+        IntStream.range(0, 96).forEach(i -> write("key" + 2 * (i % 6) + "=" + VALUE));
+        leaveFree(SCARCE);
+
+        configure(CleanupPolicy.POLICY, "compact");
+        cluster.runFor(ofSeconds(120));
+
+        assertThat(keys()).hasSize(25);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its oldest values lie on other disks, and these have no room for them",
+            withExceptions = AssertionError.class)
+    void aMovedTableIsCleanedThoughItsOldestValuesWouldNotFit() {
+        writeRounds("lasting", 1);
+        orders.moveTo(b);
+        IntStream.range(0, 96).forEach(_ -> write("busy=" + VALUE));
+        leaveFree(SCARCE);
+
+        configure(CleanupPolicy.POLICY, "compact");
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(orders.earlierPieces()).anyMatch(SealedPiece::isCopy);
     }
 
     /** They are scarce only while a copy is being written. */
@@ -66,7 +100,7 @@ class ScarceTablesTest extends LossStory {
             writeRounds("key", 1);
             writeRounds("other", 1);
         }
-        leaveFree(a, 0.27);
+        leaveFree(0.27);
         // The longer a pass has taken, the longer the next waits, and so the first's copy is gone by then.
         nodesOf(a).forEach(node -> node.slowDisk(ofMillis(30)));
 
@@ -93,10 +127,10 @@ class ScarceTablesTest extends LossStory {
         }
     }
 
-    private void leaveFree(int journal, double share) {
+    private void leaveFree(double share) {
         // Until the stores have sorted their segments, and freed the first ones.
         cluster.runFor(ofSeconds(300));
-        nodesOf(journal).forEach(node -> node.fillDisk((long) (node.copyDisk().usedBytes() * share / (1 - share))));
+        orders.replicas().forEach(node -> node.fillDisk((long) (node.copyDisk().usedBytes() * share / (1 - share))));
         cluster.runFor(ofSeconds(1));
         // Followers tell of their room when they acknowledge something.
         write("last=1");

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.Entry;
-import quire.model.entry.SealedPiece;
 import quire.model.metadata.Topic;
 import quire.spi.JournalStateMachine;
 import quire.spi.JournalStateMachine.Arrival;
@@ -167,8 +166,7 @@ public final class Queues implements JournalStateMachine {
             case QueueEntry.CountCleaned cleaned -> {
                 if (queue != null
                         && queue.generation() == cleaned.generation()
-                        && piece.piece().lastCopy() instanceof SealedPiece copy
-                        && copy.number() == cleaned.copyNumber()) {
+                        && piece.piece().hasCopy(cleaned.copyNumber())) {
                     edit(piece.id(), queue, () -> queue.countExpired(cleaned.count()));
                 }
             }

@@ -133,8 +133,9 @@ public final class BackupPart implements JournalPart {
      * until the copy is in a backup, unless one backup has both.
      */
     public boolean mayFree(PieceView open, SealedPiece row) {
-        return !(open.piece().lastCopy() instanceof SealedPiece copy)
-                || (copy.journal() == journal.id() && row.journal() == journal.id())
+        List<SealedPiece> copies = open.piece().copies();
+        return copies.isEmpty()
+                || (row.journal() == journal.id() && copies.stream().allMatch(copy -> copy.journal() == journal.id()))
                 || row.startOffset() <= open.firstRetainedOffset()
                 || (ofJournal != null && ofJournal.hasSavedWithout(open, row));
     }

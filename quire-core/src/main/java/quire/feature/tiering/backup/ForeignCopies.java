@@ -2,8 +2,9 @@ package quire.feature.tiering.backup;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import quire.feature.tiering.object.PieceKey;
@@ -21,11 +22,14 @@ import quire.spi.PeerCalls;
  * copy would be lost, however old. Without the piece, the restore goes by its predecessor.
  */
 final class ForeignCopies {
+    /** A piece, and another journal that holds some of its copies. */
+    private record Wait(PieceKey piece, int holder, List<Long> copyIds) {}
+
     private final NodeContext node;
     private final JournalContext journal;
     private final PeerCalls.Patience patience;
     private final Runnable onSaved;
-    private final Set<PieceKey> cleared = new HashSet<>();
+    private final Set<Wait> cleared = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
 
     /** @param onSaved is run when a question has ended, so that the next backup has more pieces or asks again */
@@ -38,34 +42,36 @@ final class ForeignCopies {
 
     /** Returns those of the pieces that must wait, and asks about them. */
     List<Partition> waiting(Collection<Partition> cleaned, Manifest.Legacy previous) {
-        List<Partition> unsaved = cleaned.stream()
-                .filter(piece -> holderOfCopies(piece) != journal.id() && previous.of(piece) == null)
-                .toList();
-        cleared.retainAll(unsaved.stream().map(PieceKey::of).collect(Collectors.toSet()));
-        List<Partition> waiting = unsaved.stream()
-                .filter(piece -> !cleared.contains(PieceKey.of(piece)))
-                .toList();
-        waiting.stream().collect(Collectors.groupingBy(this::holderOfCopies)).forEach(this::ask);
-        return waiting;
+        Map<Wait, Partition> unsaved = new LinkedHashMap<>();
+        cleaned.stream()
+                .filter(piece -> previous.of(piece) == null)
+                .forEach(piece -> waitsOf(piece).forEach(wait -> unsaved.put(wait, piece)));
+        cleared.retainAll(unsaved.keySet());
+        unsaved.keySet().removeAll(cleared);
+        unsaved.keySet().stream().collect(Collectors.groupingBy(Wait::holder)).forEach(this::ask);
+        return unsaved.values().stream().distinct().toList();
     }
 
-    /** One entry has listed them all, so they are in one journal. Lost metadata may have taken that with it. */
-    private int holderOfCopies(Partition piece) {
-        return piece.piece().lastCopy() instanceof SealedPiece copy
-                        && copy.journal() < journal.topology().journals().size()
-                ? copy.journal()
-                : journal.id();
+    /** Lost metadata may have taken a holder with it. */
+    private List<Wait> waitsOf(Partition piece) {
+        long partitionId = PieceIds.partitionOf(piece.id());
+        Map<Integer, List<Long>> idsByHolder = piece.piece().copies().stream()
+                .filter(copy -> copy.journal() != journal.id()
+                        && copy.journal() < journal.topology().journals().size())
+                .collect(Collectors.groupingBy(
+                        SealedPiece::journal,
+                        Collectors.mapping(copy -> PieceIds.of(partitionId, copy.number()), Collectors.toList())));
+        return idsByHolder.entrySet().stream()
+                .map(held -> new Wait(PieceKey.of(piece), held.getKey(), held.getValue()))
+                .toList();
     }
 
-    private void ask(int holder, List<Partition> pieces) {
+    private void ask(int holder, List<Wait> waits) {
         if (!asked.add(holder)) {
             return;
         }
-        List<Long> copyIds = pieces.stream()
-                .map(piece -> PieceIds.of(
-                        PieceIds.partitionOf(piece.id()),
-                        Objects.requireNonNull(piece.piece().lastCopy()).number()))
-                .toList();
+        List<Long> copyIds =
+                waits.stream().flatMap(wait -> wait.copyIds().stream()).toList();
         var _ = node.calls()
                 .ask(
                         () -> journal.topology().leaderOf(holder),
@@ -74,7 +80,7 @@ final class ForeignCopies {
                         patience)
                 .thenAccept(answer -> {
                     asked.remove(holder);
-                    answer.ifPresent(_ -> pieces.forEach(piece -> cleared.add(PieceKey.of(piece))));
+                    answer.ifPresent(_ -> cleared.addAll(waits));
                     onSaved.run();
                 });
     }
