@@ -85,6 +85,7 @@ final class Inspector {
 
     private boolean isWhole(JournalRow row) {
         return row.leaving() == JournalRow.NOBODY
+                && row.replicas().size() == JournalRow.COPIES
                 && row.hasLeader()
                 && row.replicas().stream().allMatch(id -> isMember(cluster.node(id), row))
                 && cluster.node(row.leader()).broker().led(row.id()) != null;

@@ -229,9 +229,9 @@ final class Invariants {
     private boolean isWellFormed(JournalRow row, Topology topology) {
         Set<Integer> members = row.inSync().stream().map(Member::node).collect(Collectors.toSet());
         int copies = JournalRow.COPIES + (row.leaving() == JournalRow.NOBODY ? 0 : 1);
-        boolean hasRightCount = row.isUnverified()
-                ? cluster.consensus.hasLostCommits() && row.replicas().size() >= JournalRow.COPIES
-                : row.replicas().size() == copies;
+        boolean hasRightCount = cluster.consensus.hasLostCommits()
+                ? row.replicas().size() >= copies
+                : !row.isUnverified() && row.replicas().size() == copies;
         return members.size() == row.inSync().size()
                 && members.size() >= JournalRow.MIN_COPIES
                 && row.replicas().containsAll(members)

@@ -103,6 +103,7 @@ final class ReplicaStatusReporter {
         }
         String doubt = ". Node " + journal.self().node() + "'s folder is a copy, which may lack the last writes";
         return journal.row().isUnverified()
+                        || !journal.row().hasDiskOf(journal.self())
                         || !journal.topology().awaitedNodes(journal.row()).isEmpty()
                 ? reason + doubt
                 : reason + doubt + ". Put an original back, or see `quire journal accept-loss`. Only if the copies were"

@@ -211,7 +211,8 @@ final class LogComparisonElection {
         List<ReportedLog> answers = answers(row, topology);
         return answers.stream()
                 .max(row.isUnverified() ? BY_LENGTH : BY_LAST_WRITE)
-                .map(longest -> longest.asLeaderOf(row.isUnverified() ? UnverifiedElection.settled(row, answers) : row)
+                .map(longest -> longest.asLeaderOf(
+                                row.isUnverified() ? UnverifiedElection.settled(row, answers, List.of()) : row)
                         .withLossAccepted());
     }
 

@@ -43,7 +43,7 @@ final class UnverifiedElection {
                 || (answers.size() == row.replicas().size()
                         && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
         return isEveryLogHeard && isCorroborated && !longest.isBelow(row.floor())
-                ? Optional.of(longest.asLeaderOf(settled(row, answers)))
+                ? Optional.of(longest.asLeaderOf(settled(row, answers, logs)))
                 : Optional.empty();
     }
 
@@ -63,8 +63,10 @@ final class UnverifiedElection {
     /**
      * Gives an unverified journal to the nodes with the longest logs. A shorter one may lack acknowledged messages, so its disk
      * is no evidence until it has caught up.
+     *
+     * @param toCompare these stay replicas, however many they are. Only the leader can tell an old log from another history.
      */
-    static JournalRow settled(JournalRow row, List<ReportedLog> answers) {
+    static JournalRow settled(JournalRow row, List<ReportedLog> answers, List<ReportedLog> toCompare) {
         ReportedLog longest = Collections.max(answers, BY_LENGTH);
         List<Member> members = new ArrayList<>();
         for (ReportedLog answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
@@ -81,7 +83,12 @@ final class UnverifiedElection {
         if (members.size() < JournalRow.MIN_COPIES) {
             members.add(Member.placeholder(chosen.get(1)));
         }
-        return row.withReplicas(row.replicas().stream().filter(chosen::contains).toList(), JournalRow.NOBODY)
+        List<Integer> replicas = Stream.concat(
+                        row.replicas().stream().filter(chosen::contains),
+                        toCompare.stream().map(answer -> answer.from().node()))
+                .distinct()
+                .toList();
+        return row.withReplicas(replicas, JournalRow.NOBODY)
                 .withInSync(members.stream().limit(JournalRow.COPIES).toList());
     }
 }

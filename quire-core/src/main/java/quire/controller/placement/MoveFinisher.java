@@ -72,6 +72,26 @@ final class MoveFinisher {
         return drop(row.leaving(), row, pending);
     }
 
+    /**
+     * After lost metadata, every node with a log stays a replica until the leader has compared it, which joining the in-sync
+     * set shows. Drops one that is too many.
+     */
+    void dropSurplus(JournalRow row, PendingCommit pending) {
+        if (row.replicas().size() <= JournalRow.COPIES || !row.hasLeader()) {
+            return;
+        }
+        Topology topology = pending.topology();
+        List<Integer> inSync = topology.inSyncNodes(row);
+        for (int node : row.replicas().reversed()) {
+            boolean isSpare = mustLeave(topology.node(node))
+                    ? inSync.contains(node) || topology.isDown(node)
+                    : inSync.contains(node) && inSync.size() > JournalRow.COPIES;
+            if (isSpare && drop(node, row, pending)) {
+                return;
+            }
+        }
+    }
+
     /** Returns false if the journal can't do without that replica yet. */
     boolean drop(int node, JournalRow row, PendingCommit pending) {
         List<Member> members =

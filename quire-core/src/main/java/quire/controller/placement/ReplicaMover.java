@@ -82,9 +82,9 @@ final class ReplicaMover {
         List<Yield> yields = new ArrayList<>();
         Int2IntOpenHashMap arriving = new Int2IntOpenHashMap();
         for (JournalRow row : pending.journals()) {
-            if (row.isMoving()
-                    && !finisher.callOffIfStuck(row, pending, trusted)
-                    && !finisher.conclude(row, pending, yields)) {
+            if (!row.isMoving()) {
+                finisher.dropSurplus(row, pending);
+            } else if (!finisher.callOffIfStuck(row, pending, trusted) && !finisher.conclude(row, pending, yields)) {
                 arriving.addTo(row.newcomer(), 1);
             }
         }

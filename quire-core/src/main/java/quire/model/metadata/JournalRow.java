@@ -13,7 +13,8 @@ import quire.model.codec.ByteWriter;
  * @param version rises with every change but that of the floor, for compare-and-set
  * @param epoch rises whenever the leader changes or a replica goes; it is also the leader epoch that clients see
  * @param leader a node in {@code inSync}, or {@link #NOBODY}
- * @param replicas three nodes, the {@link #preferredLeader} first, or four while the last takes over from {@code leaving}
+ * @param replicas three nodes, the {@link #preferredLeader} first, or four while the last takes over from {@code leaving}.
+ *     After lost metadata there may be more, until their logs have been compared.
  * @param inSync at least two members, each of which has flushed everything committed. Some may have stopped since.
  * @param leaving the replica that is dropped once its successor is in sync, or {@link #NOBODY}
  * @param lossEpoch the epoch in which an operator last accepted loss, or 0. Older logs may disagree with today's.

@@ -142,7 +142,7 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
         return nodes.get(id) instanceof NodeInfo node && node.isLost();
     }
 
-    private boolean isDown(int id) {
+    public boolean isDown(int id) {
         return !(nodes.get(id) instanceof NodeInfo node && node.isRunning());
     }
 
