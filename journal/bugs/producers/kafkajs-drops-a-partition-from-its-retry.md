@@ -25,6 +25,7 @@ with "SASL authentication failed", and the other crashed twice and read nothing 
   certificates now do. A trailing dot passes its check of the certificate, but doesn't resolve.
 - A refresh goes over any open connection, and one that has never written gets the true names. Such a connection is closed once it has been idle for 8 s, so that it isn't chosen.
   At first that spared one which had asked only about a topic in one journal. An independent test then lost 6 to 8 messages at one move, from producers that went on to a second small topic.
+  So did idempotent ones, whose first request is for all topics. Every such request now starts the count.
 - **The producer that once never ended.** If a node refuses a connection, the brokers before it stay in the `send`'s list, unanswered. The retry connects those old objects again, and `disconnect()` knows only the new ones. The open socket
   keeps Node.js alive until the node closes it, which took ten minutes. While leaders change, a node now closes a kafkajs producer's connection after 8 s of silence.
   An independent test found that this hung up on a producer that was keeping to a throttle time, whenever any node was down. It then lost 6 of 175 messages without keys, and reordered others. Where quotas are kept, the silence must now be 130 s.

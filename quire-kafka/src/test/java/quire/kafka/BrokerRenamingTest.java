@@ -84,6 +84,17 @@ class BrokerRenamingTest {
         }
     }
 
+    /** An idempotent producer begins so. */
+    @Test
+    void norIsOneThatHasAskedAboutAllTopics() {
+        try (var bootstrap = new RawClient(node.port)) {
+            bootstrap.send(new MetadataRequestData().setTopics(null), 6);
+            bootstrap.receive(MetadataResponseData.class);
+
+            assertThat(bootstrap.isClosedByServer()).isTrue();
+        }
+    }
+
     @Test
     void aProducerWhoseTopicsShareAJournalGetsTheTrueNames() {
         write();

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -108,9 +109,15 @@ public final class TestCluster
 
     /** Starts all nodes and waits until they are ready. */
     public TestCluster start() {
+        return start(_ -> {});
+    }
+
+    /** @param operator does what the nodes need before they can be ready */
+    public TestCluster start(Consumer<TestCluster> operator) {
         IntStream.rangeClosed(1, size).mapToObj(placements).forEach(this::enlist);
         try {
             startStopped();
+            operator.accept(this);
             awaitReady();
         } catch (RuntimeException | AssertionError e) {
             keepLogs = true;

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -55,7 +56,8 @@ class UpgradeTest {
             })
     void allThatAnEarlierReleaseStoredIsWhole(String name) throws Exception {
         new SavedCluster(name).unpackInto(saved);
-        try (var cluster = TestCluster.ofNodes(3).in(saved).start()) {
+        Consumer<TestCluster> operator = name.equals("0.3.0-killed") ? UpgradeTest::trustCopies : _ -> {};
+        try (var cluster = TestCluster.ofNodes(3).in(saved).start(operator)) {
             awaitHealth(cluster);
             if (!name.startsWith("00668c1")) {
                 assertUsageIsKept(cluster, name.endsWith("killed") ? SavedCluster.EARLIER_USAGE : SavedCluster.USAGE);
@@ -80,6 +82,17 @@ class UpgradeTest {
             }
         }
         assertLoginsAreKept();
+    }
+
+    /** Since 0.3.0 a folder notes where it was made, so unpacking shows these to be copies from a crash. */
+    private static void trustCopies(TestCluster cluster) {
+        Await.until(
+                "the journals wait", LIMIT, () -> cluster.quire("status").out().contains("`quire node trust-copies`"));
+        Await.until(
+                "the copies are trusted",
+                LIMIT,
+                () -> cluster.quire("node", "trust-copies").exitCode() == 0
+                        && cluster.quire("health").exitCode() == 0);
     }
 
     private static void awaitHealth(TestCluster cluster) {

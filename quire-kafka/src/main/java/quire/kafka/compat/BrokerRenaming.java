@@ -58,6 +58,18 @@ public final class BrokerRenaming {
     }
 
     /**
+     * A connection that hasn't written may be a producer's all the same, whatever it asks about now. kafkajs asks over any open
+     * connection, so this one, which gets the true names, mustn't stay among them.
+     */
+    public void noteMetadataRequest(InFlightRequest request) {
+        if (request.software().skipsAnsweredBrokers(request.header())
+                && !request.isFromKafkajsProducer()
+                && !request.isFromMember()) {
+            request.closeIfIdleFor(IDLE_SECONDS);
+        }
+    }
+
+    /**
      * @param found has null for a topic that is missing
      * @param routing by which the answer describes the topics
      */
@@ -66,15 +78,7 @@ public final class BrokerRenaming {
             Collection<MetadataResponseBroker> brokers,
             List<@Nullable Topic> found,
             Routing routing) {
-        if (!request.software().skipsAnsweredBrokers(request.header())) {
-            return;
-        }
-        if (!request.isFromKafkajsProducer()) {
-            // It may be a producer's all the same, which asks about more topics later. kafkajs asks over any open
-            // connection, so this one mustn't stay among them.
-            if (!request.isFromMember()) {
-                request.closeIfIdleFor(IDLE_SECONDS);
-            }
+        if (!request.software().skipsAnsweredBrokers(request.header()) || !request.isFromKafkajsProducer()) {
             return;
         }
         List<Route> routes = found.stream()

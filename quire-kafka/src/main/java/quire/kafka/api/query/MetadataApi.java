@@ -59,6 +59,7 @@ public final class MetadataApi implements Endpoint {
     public void serve(InFlightRequest inFlight, ByteBuffer body) {
         inFlight.handle(body, false, kept -> {
             var request = inFlight.parse(new MetadataRequestData(), kept);
+            renaming.noteMetadataRequest(inFlight);
             boolean all = request.topics() == null
                     || (inFlight.version() == 0 && request.topics().isEmpty());
             return all ? describeAll(inFlight, request) : describe(inFlight, request);
