@@ -75,6 +75,8 @@ public final class HealthTable {
             // The answer may be waiting behind the peer's own entries.
             vitals.stalledPeers().stream()
                     .filter(peer -> !fullLinks.include(node.id(), peer))
+                    // A follower that keeps getting entries answers only as it flushes them.
+                    .filter(peer -> readings.longestFlushMicros(peer) <= PAUSE_MICROS)
                     .forEach(peer -> stalls.addOnceItHasLasted(
                             node.id(),
                             peer,

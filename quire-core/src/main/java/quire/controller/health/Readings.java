@@ -152,6 +152,11 @@ final class Readings {
                 && own.flushMicros() > FAR_WORSE * usualMicros + WRITE_MARGIN_MICROS;
     }
 
+    /** Of those that it has lately reported. */
+    double longestFlushMicros(int id) {
+        return longestFlushes.getOrDefault(id, 0.0);
+    }
+
     /** Against the median, so that disks which hang together don't hide each other. */
     boolean hasStalledDisk(int id, Topology topology) {
         return latest.get(id) instanceof Vitals own

@@ -216,9 +216,10 @@ class NodeHealthTest {
         assertThat(pinned.leader()).isNotEqualTo(last);
     }
 
-    @Test
-    void disksThatAllSlowDownAlikeDemoteNobodyThoughMostAreIdle() {
-        var seven = SimulatedCluster.withNodes(7).pool(2, 1).start();
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 4, 5, 6})
+    void disksThatAllSlowDownAlikeDemoteNobodyThoughMostAreIdle(long seed) {
+        var seven = SimulatedCluster.withNodes(7).pool(2, 1).seed(seed).start();
         SimulatedPartition orders = seven.createPartition("shop.orders");
         orders.fill(1);
         seven.runFor(ofSeconds(15));
