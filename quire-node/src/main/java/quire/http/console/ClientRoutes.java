@@ -185,6 +185,9 @@ public final class ClientRoutes {
     public Response redrive(Request request) {
         String name = request.text("name");
         long most = request.has("count") ? request.longNumber("count") : Long.MAX_VALUE;
+        if (most < 0) {
+            throw new ApiException(ApiException.BAD_REQUEST, "count can't be negative");
+        }
         return reading(request, (admin, clients) -> {
             Redrive.Result result = new Redrive(name, most, request.flag("dry-run"), ReadLimits.inANode(REDRIVE_TIME))
                     .run(admin, clients);

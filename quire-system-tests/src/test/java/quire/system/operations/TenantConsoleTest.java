@@ -443,6 +443,12 @@ class TenantConsoleTest {
     }
 
     @Test
+    void aRedriveOfANegativeCountIsRefused() throws Exception {
+        assertThat(call("POST", "api/queue/redrive?name=workers&count=-1", acme).body())
+                .contains("count can't be negative");
+    }
+
+    @Test
     void everyTabClearsWhenOneLogsOut() {
         logIn(acme, "topic?name=orders");
         browser.awaitText("tbody tr", "order-119");
