@@ -29,6 +29,8 @@ with "SASL authentication failed", and the other crashed twice and read nothing 
 - **The producer that once never ended.** If a node refuses a connection, the brokers before it stay in the `send`'s list, unanswered. The retry connects those old objects again, and `disconnect()` knows only the new ones. The open socket
   keeps Node.js alive until the node closes it, which took ten minutes. While leaders change, a node now closes a kafkajs producer's connection after 8 s of silence.
   An independent test found that this hung up on a producer that was keeping to a throttle time, whenever any node was down. It then lost 6 of 175 messages without keys, and reordered others. Where quotas are kept, the silence must now be 130 s.
+- With no fault, that test had an idempotent producer repeat 32 to 48 messages. One of its partitions had once moved, so renaming was on for good, and the mark covered the request's topics, so each new topic replaced all brokers.
+  The mark now covers all journals and only the moved partitions, and a move counts for 6 minutes, or until the node has watched for so long. The first renaming and the last can still repeat a `send` that another overlaps.
 - The same test lost messages after two moves, the second within the new node, since only the last move was looked at. The partition's home and its first journal now count too.
   Counting every move would rename brokers for balancing's own moves within a node, and renaming can repeat a `send` that is in flight.
 - A machine may not resolve the other spelling: musl reads `/etc/hosts` with its case, and a kernel may lack IPv6. kafkajs then asks its bootstrap node on a new connection, and gets the true names. With those spellings made unreachable, no `send` failed, and about as many messages were lost as on 0.3.0.

@@ -126,7 +126,27 @@ class BrokerRenamingTest {
     }
 
     @Test
-    void soDoesOneThatHasSinceMovedWithinThatNode() {
+    void aFurtherTopicChangesNoSpelling() {
+        node.broker.setLeader(1, OTHER_NODE);
+        Topic topic = create("acme.moved", 0, 0);
+        write();
+        node.broker.finishMove(node.broker.beginMove(topic, 1, 1));
+        MetadataResponseBroker renamed = brokerFor(topic.name());
+
+        client.send(
+                new MetadataRequestData()
+                        .setTopics(List.of(
+                                new MetadataRequestTopic().setName(SMALL),
+                                new MetadataRequestTopic().setName(topic.name()))),
+                6);
+
+        assertThat(client.receive(MetadataResponseData.class).brokers().find(InMemoryBroker.NODE))
+                .isEqualTo(renamed)
+                .isNotEqualTo(plain);
+    }
+
+    @Test
+    void aPartitionThatHasSinceMovedWithinThatNodeStillCounts() {
         node.broker.setLeader(1, OTHER_NODE);
         node.broker.setLeader(2, OTHER_NODE);
         Topic topic = create("acme.moved", 0, 0);

@@ -86,19 +86,23 @@ public final class BrokerRenaming {
                 .flatMap(topic -> IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> routing.routes().of(topic, index)))
                 .toList();
-        boolean hasAnyChangedNode = found.stream()
+        long staleVersion = changes.versionBefore(STALE_NANOS);
+        List<Route> lateMoves = found.stream()
                 .flatMap(Stream::ofNullable)
-                .anyMatch(topic -> IntStream.range(0, topic.partitionCount())
-                        .anyMatch(index -> hasChangedNode(topic, index, routing)));
+                .flatMap(topic -> IntStream.range(0, topic.partitionCount())
+                        .filter(index -> hasChangedNode(topic, index, routing))
+                        .mapToObj(index -> routing.routes().of(topic, index)))
+                .filter(route -> route.version() > staleVersion)
+                .toList();
         // A send for one journal goes to one node, and so fails or succeeds whole.
         boolean spansJournals = routes.stream()
                 .anyMatch(route -> route.journal() != routes.getFirst().journal());
         long withinNanos = Math.max(STALE_NANOS, changes.nanosSince(request.connectedNanos()));
-        if (hasAnyChangedNode
+        if (!lateMoves.isEmpty()
                 || (spansJournals
                         && routes.stream()
                                 .anyMatch(route -> changes.hasChanged(journalOf(route, routing), withinNanos)))) {
-            rename(brokers, hashOfLeaders(routes, routing));
+            rename(brokers, hashOfLeaders(lateMoves, routing));
         }
     }
 
@@ -115,10 +119,15 @@ public final class BrokerRenaming {
                                 != journalOf(route, routing).leader());
     }
 
-    private static long hashOfLeaders(List<Route> routes, Routing routing) {
+    /** It doesn't depend on which other topics the client asks about, or each new one would have it replace its brokers under a send. */
+    private static long hashOfLeaders(List<Route> moved, Routing routing) {
         long hash = 0;
-        for (Route route : routes) {
-            hash = HashCommon.murmurHash3(hash + journalOf(route, routing).leader() + 2);
+        for (JournalRow row : routing.topology().journals()) {
+            hash = HashCommon.murmurHash3(hash + row.leader() + 2);
+        }
+        for (Route route : moved) {
+            hash += HashCommon.murmurHash3(HashCommon.murmurHash3(route.partitionId())
+                    + journalOf(route, routing).leader());
         }
         return hash;
     }

@@ -1,6 +1,8 @@
 package quire.kafka.compat;
 
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import quire.broker.ClusterView;
@@ -15,10 +17,15 @@ public final class LeaderChanges implements ClusterView.Listener {
     /** kafkajs is through its retries sooner. */
     private static final long AFTERMATH_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    private static final long SAMPLE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final ClusterView cluster;
     private final LongSupplier nanos;
     private final long originNanos;
     private volatile Seen seen;
+
+    /** The metadata's version at some times since the origin, taken as clients ask. */
+    private final NavigableMap<Long, Long> versions = new TreeMap<>();
 
     /** Its times count from the origin. */
     private static final class Seen {
@@ -68,6 +75,20 @@ public final class LeaderChanges implements ClusterView.Listener {
     boolean hasChanged(JournalRow row, long withinNanos) {
         Seen last = seen;
         return last.hasOtherLeader(row) || last.changedNanos(row.id()) >= elapsedNanos() - withinNanos;
+    }
+
+    /** A version of the metadata that this node had at least so long ago, or -1 if it knows of none. Every caller gives the same age. */
+    synchronized long versionBefore(long ageNanos) {
+        long now = elapsedNanos();
+        if (versions.isEmpty() || now - versions.lastKey() >= SAMPLE_NANOS) {
+            versions.put(now, cluster.cluster().version());
+        }
+        var old = versions.floorEntry(now - ageNanos);
+        if (old == null) {
+            return -1;
+        }
+        versions.headMap(old.getKey()).clear();
+        return old.getValue();
     }
 
     /** Whether a client may be retrying because of a change, anywhere in the cluster. */
