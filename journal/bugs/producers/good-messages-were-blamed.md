@@ -15,10 +15,12 @@ A request names 16,384 at most, since a small compressed batch can hold millions
 
 | Field | Kafka | Quire before | Now |
 |---|---|---|---|
-| `log_start_offset` beside an invalid record, timestamp, sequence or epoch | The start | -1 | The start |
-| The same, with no batch or several | -1 | -1 | The start, as a listed difference |
+| `log_start_offset` beside an invalid record, timestamp, sequence or epoch | The start | -1 | -1, as a listed difference |
 | DescribeCluster's id and controller, beside a wrong type of endpoint | None | Given | None |
 
-**A wrong turn.** The first run also showed differing error codes for fenced batches. The test's client took any `base_offset` for an acceptance, and now saw -1 beside errors.
+**Two wrong turns.** The start was at first given as on Kafka. An independent test then had a paused and replaced leader give one from before a confirmed deletion, since a refusal confirms no leadership.
+Clients use it only beside `UNKNOWN_PRODUCER_ID`, which Quire doesn't send.
+
+The first run also showed differing error codes for fenced batches. The test's client took any `base_offset` for an acceptance, and now saw -1 beside errors.
 
 Tests: `TopicRulesTest.onlyTheMessageThatBreaksARule…`, `.aReplyBlamesABoundedNumber…` and `DifferentialTest`.

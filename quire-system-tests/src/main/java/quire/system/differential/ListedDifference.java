@@ -42,11 +42,9 @@ enum ListedDifference {
                     && "true".equals(it.kafkaFacts().get(it.beside("newProducer")))),
     APPEND_TIME_OF_A_RETRY("Produce .*logAppendTimeMs", it -> it.is("\\d+", "-1")),
     BATCH_CUT_SHORT("Produce .*errorCode", it -> it.is("INVALID_RECORD", "CORRUPT_MESSAGE") && it.mentions("'cut'")),
-    START_BESIDE_BAD_FRAMING(
+    START_BESIDE_A_REFUSAL(
             "Produce .*logStartOffset",
-            it -> it.is("-1", "\\d+")
-                    && it.eitherBeside("errorCode").equals("INVALID_RECORD")
-                    && (it.mentions("'twice'") || it.mentions("'empty'"))),
+            it -> it.is("\\d+", "-1") && !it.eitherBeside("errorCode").equals("NONE")),
     TWO_FAULTS(
             "(Produce|Fetch|ListOffsets|CreateTopics|.*AlterConfigs) .*errorCode",
             it -> it.isEither(

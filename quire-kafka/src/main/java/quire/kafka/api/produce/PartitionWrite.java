@@ -39,13 +39,6 @@ final class PartitionWrite implements Consumer<AppendResult> {
     private static final int FIRST_VERSION_WITH_HINTS = 10;
     private static final int FIRST_VERSION_WITH_ABORTABLE = 11;
 
-    /** As in Kafka. A producer tells by the partition's start whether retention has taken its last batch. */
-    private static final Set<Errors> ERRORS_WITH_START = EnumSet.of(
-            Errors.INVALID_RECORD,
-            Errors.INVALID_TIMESTAMP,
-            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
-            Errors.INVALID_PRODUCER_EPOCH);
-
     final PartitionRef partition;
     final boolean wantsAnswer;
     final PartitionProduceResponse answer;
@@ -264,10 +257,6 @@ final class PartitionWrite implements Consumer<AppendResult> {
             error = Errors.TRANSACTION_ABORTABLE;
         }
         answer.setErrorCode(error.code());
-        if (ERRORS_WITH_START.contains(error)
-                && locator.locate(partition, PartitionLocator.NO_EPOCH) instanceof Location.Here here) {
-            answer.setLogStartOffset(here.startOffset());
-        }
         PartitionLocator.LeaderHint hint = locator.hint(partition, error);
         if (hint == null || version < FIRST_VERSION_WITH_HINTS) {
             return;
