@@ -47,6 +47,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [where-an-epoch-ends](decisions/where-an-epoch-ends.md): truthful leader epochs without a table of them
 - [whose-producers-are-forgotten](decisions/whose-producers-are-forgotten.md): sharing the producer table between tenants
 
+### Commands and deployment
+
+- [no-more-cluster-version-1](decisions/no-more-cluster-version-1.md): Older data opens by a full stop, and no node is registered until the version has risen
+
 ### Hostile tenants and strangers
 
 - [beside-a-full-quota](decisions/beside-a-full-quota.md): a light reader was charged for others' stalls; two new cases of bin/neighbours
@@ -62,6 +66,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [clients-during-a-move](decisions/clients-during-a-move.md): writes waited 30 ms at a move, but a consumer with other partitions waited 530
 - [fragile-writers-keep-their-node](decisions/fragile-writers-keep-their-node.md): Fragile writers keep their node
+- [only-known-clients-are-moved](decisions/only-known-clients-are-moved.md): a list of those that cope replaces the list of those that don't; a look-up pins too
 - [reading-old-pieces](decisions/reading-old-pieces.md): reading ahead by byte position, and telling a dead replica from a busy one
 - [sealing-and-continuing](decisions/sealing-and-continuing.md): pieces' ids, publishing routes, and what a seal freezes
 - [the-pool-of-journals](decisions/the-pool-of-journals.md): when journals are made, and how many nodes follow each leader
@@ -77,6 +82,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [auditing-pieces-after-a-loss](decisions/auditing-pieces-after-a-loss.md): one repair loop for lost pieces and lost routes
 - [given-up-replicas-are-set-aside](decisions/given-up-replicas-are-set-aside.md): A replica that an accepted loss gives up is set aside
 - [old-disks-wait](decisions/old-disks-wait.md): Two old disks wait for the third replica
+
+### Recovery from a loss
+
+- [an-outage-waits-for-every-member](decisions/an-outage-waits-for-every-member.md): no timer says that a disk is current; `quire node lost` and `quire node trust-copies` end the waits
 
 ### Replication and failover
 
@@ -135,6 +144,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [moves-in-the-simulator](decisions/moves-in-the-simulator.md): aiming faults at a move's steps, counting what was reached, and two bugs
 - [schedules-with-extras](decisions/schedules-with-extras.md): seeds from 10,000,001 on have large messages, all features at once, version 1, and checks after a loss
 - [tests-side-by-side](decisions/tests-side-by-side.md): why bin/test has a runner of its own, and what a job is given
+- [the-benchmark-behaves-as-javas-client](decisions/the-benchmark-behaves-as-javas-client.md): so that its batches take the path that most tenants' do; BoringSSL makes it 7% cheaper
 - [what-no-node-can-fix](decisions/what-no-node-can-fix.md): the known issues that stay, each with the two histories that a node can't tell apart, or the promise that a fix would break
 
 ### The controller
@@ -154,6 +164,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [bugs-in-callbacks](decisions/bugs-in-callbacks.md): every future in a node reports what its callbacks throw, and a test that meets such a report fails
 - [formats-that-can-evolve](decisions/formats-that-can-evolve.md): structures that grow at the end, measured against protobuf
+- [one-interface-for-batches-without-sequences](decisions/one-interface-for-batches-without-sequences.md): forwarding, the retry gate and advances stay, in a package that an idempotent batch never enters
 - [reading-what-people-write](decisions/reading-what-people-write.md): One module reads what people write
 - [renames](decisions/renames.md): the old and new names of classes and packages
 - [seams-on-the-node](decisions/seams-on-the-node.md): services, journal parts, one table of calls, one read barrier
@@ -241,7 +252,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-overload-and-fragile-writers](experiments/review-of-overload-and-fragile-writers.md): a leader whose flush is over 1.2 s late resigns, and plain producers then repeat messages; the rest held
 - [review-of-tenants-access](experiments/review-of-tenants-access.md): A review of tenants' access
 - [review-of-tests-changed-since-0.2.0](experiments/review-of-tests-changed-since-0.2.0.md): which checks became weaker, which were restored, and which only look changed
+- [review-of-tests-changed-since-0.3.0](experiments/review-of-tests-changed-since-0.3.0.md): which checks became weaker after the release, and whether the two replaced fault cases are as strict
 - [review-of-tests-changed-since-9ae158a8](experiments/review-of-tests-changed-since-9ae158a8.md): which checks became weaker, and what 0.2.0 could misread
+- [review-of-the-last-tests-changed-before-0.3.0](experiments/review-of-the-last-tests-changed-before-0.3.0.md): which checks became weaker in the last 151 commits of the release
 - [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
 - [reviewing-partitions-that-move](experiments/reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
 - [reviewing-recovery](experiments/reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
@@ -272,9 +285,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-straggler-erases-a-last-bill](bugs/billing/a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
 - [bills-after-a-loss-or-during-a-restore](bugs/billing/bills-after-a-loss-or-during-a-restore.md): usage after an accepted loss vanished, and an unfinished restore gave empty bills
 - [consumers-starved-at-bytes-out](bugs/billing/consumers-starved-at-bytes-out.md): turns went by luck, and a light consumer could lose every one
+- [deleted-tenants-totals-expire](bugs/billing/deleted-tenants-totals-expire.md): they now expire with the archive's hours; the name's row in the catalog stays
 - [each-run-counts-usage-apart](bugs/billing/each-run-counts-usage-apart.md): each start while a node was away left a share of usage for good
 - [final-refusals-from-stale-state](bugs/billing/final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
 - [group-quota-after-a-stop](bugs/billing/group-quota-after-a-stop.md): Stopping a node failed a tenant's consumers
+- [groups-are-counted-by-journal](bugs/billing/groups-are-counted-by-journal.md): holdings are announced by journal, and stand until the next leader has loaded it
 - [groups-in-transit-did-not-count](bugs/billing/groups-in-transit-did-not-count.md): a failed node's groups counted nowhere until others had loaded them
 - [large-requests-paid-twice](bugs/billing/large-requests-paid-twice.md): the node and the quota's keeper both collected the debt
 - [many-producers-passed-the-quota](bugs/billing/many-producers-passed-the-quota.md): a request was charged only once it had been read
@@ -304,7 +319,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-dry-run-over-its-quota](bugs/commands/a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused
 - [a-flag-given-as-false](bugs/commands/a-flag-given-as-false.md): `with-topics=false` deleted a tenant's topics
 - [a-local-cluster-in-maintenance](bugs/commands/a-local-cluster-in-maintenance.md): `cluster up` waited for a node that is never ready
+- [a-machines-own-name-is-on-loopback](bugs/commands/a-machines-own-name-is-on-loopback.md): a machine's own name isn't loopback among other machines
 - [a-new-key-held-up-a-rolling-restart](bugs/commands/a-new-key-held-up-a-rolling-restart.md): Its wait for health never ends while two keys are in use
+- [a-node-misreads-its-surroundings](bugs/commands/a-node-misreads-its-surroundings.md): late keys are awaited, and the launcher reads flags by name
 - [a-quota-called-tenant](bugs/commands/a-quota-called-tenant.md): an unknown quota passed for the tenant's name
 - [a-refused-alteration-half-applied](bugs/commands/a-refused-alteration-half-applied.md): `topic alter` failed, and had shortened the retention
 - [a-waiting-journal-of-no-size](bugs/commands/a-waiting-journal-of-no-size.md): the preview of a loss showed 0B for a log that held messages
@@ -314,6 +331,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [mirrormaker-could-not-change-settings](bugs/commands/mirrormaker-could-not-change-settings.md): deleting an unknown setting refused the whole change
 - [native-libraries-that-do-not-load](bugs/commands/native-libraries-that-do-not-load.md): Native libraries that don't load lost a topic, and had sound batches called invalid
 - [quire-consume-after-a-loss](bugs/commands/quire-consume-after-a-loss.md): it committed without epochs, and its next run skipped new messages
+- [requests-were-taken-in-part](bugs/commands/requests-were-taken-in-part.md): a sign-up's password, and any other field or parameter that a route didn't know, was ignored
 - [restarts-under-systemd](bugs/commands/restarts-under-systemd.md): five quick exits could have been the last
 - [restore-threw-against-old-nodes](bugs/commands/restore-threw-against-old-nodes.md): it now refuses before it begins
 - [sigterm-during-an-http-reply](bugs/commands/sigterm-during-an-http-reply.md): a worker gave a listener to a loop that had stopped
@@ -321,6 +339,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [small-things-for-operators](bugs/commands/small-things-for-operators.md): a stack trace for early data, another for a deleted topic, and wrong versions in the documents
 - [the-console-refuses-rightful-logins](bugs/commands/the-console-refuses-rightful-logins.md): one with only a SHA-512 password, and a consumer that looked at its topic's partitions
 - [the-console-says-what-is-not-so](bugs/commands/the-console-says-what-is-not-so.md): it hid most of a compacted topic, reset fewer partitions than it said, and showed wrong figures
+- [the-console-showed-wrong-figures](bugs/commands/the-console-showed-wrong-figures.md): sampled rates, hidden partitions, the lag of a group with no commit, and the last tenant's topic
 - [the-door-does-not-recover](bugs/commands/the-door-does-not-recover.md): it locked an address out, never repeated a failed reload, and left an HAProxy behind
 - [the-moving-guide-left-messages-behind](bugs/commands/the-moving-guide-left-messages-behind.md): it never compared the two clusters
 - [until-end-of-a-deleted-topic](bugs/commands/until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
@@ -333,8 +352,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): a shard that loaded during a connection's silence doubted its commit
 - [a-full-queue-lowers-commits](bugs/groups/a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-java-member-repeats-an-old-commit](bugs/groups/a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
+- [a-job-cost-its-whole-batch](bugs/queues/a-job-cost-its-whole-batch.md): a worker that took one job at a time was throttled far below its quota
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
 - [a-letter-kept-the-disks-full](bugs/queues/a-letter-kept-the-disks-full.md): A letter that retention waits for passes full disks and a suspension
+- [a-limit-dropped-an-unseen-job](bugs/queues/a-limit-dropped-an-unseen-job.md): Only a rejection drops a message; one that reaches its limit without a dead-letter topic is parked
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
 - [a-move-failed-the-stuck-message-test](bugs/queues/a-move-failed-the-stuck-message-test.md): On a slow machine its writes turned the partition hot; two other leads were ruled out
 - [a-moved-redrive-expired](bugs/queues/a-moved-redrive-expired.md): Only the redrive's own commits asked to be kept
@@ -349,6 +370,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-unloaded-group-says-carry-on](bugs/groups/an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
 - [an-upgrade-during-a-rebalance](bugs/groups/an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
 - [backed-off-jobs-filled-the-heap](bugs/queues/backed-off-jobs-filled-the-heap.md): The queues' budget ignored the heap, and a range took four times its weight
+- [balancing-voided-locks](bugs/queues/balancing-voided-locks.md): A change for balance is declined while locks are out; locks follow a partition within its node, and hide their jobs across nodes
 - [cleaning-removes-unfinished-jobs](bugs/groups/cleaning-removes-unfinished-jobs.md): a later message with the same key replaced a job that no worker had finished
 - [compaction-took-an-added-partitions-jobs](bugs/queues/compaction-took-an-added-partitions-jobs.md): An added partition reserves a queue for each group that enrolled before it
 - [crowded-shard-never-loads](bugs/groups/crowded-shard-never-loads.md): Three tenants made a shard of groups unloadable
@@ -358,7 +380,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [deleted-group-left-queues](bugs/queues/deleted-group-left-queues.md): A start that half failed was recorded nowhere
 - [deposed-coordinator-says-carry-on](bugs/groups/deposed-coordinator-says-carry-on.md): A deposed coordinator told its members to carry on
 - [failing-jobs-stopped-their-queue](bugs/queues/failing-jobs-stopped-their-queue.md): Messages that keep failing, or await letters, wait in compressed bundles
+- [figures-of-idle-queues](bugs/queues/figures-of-idle-queues.md): Asking for a delayed queue's figures makes it read its new messages once; what it hasn't read is named as unexamined
 - [good-job-died-of-a-silent-last-delivery](bugs/queues/good-job-died-of-a-silent-last-delivery.md): Silence kills a message only if it was all that its worker had, from any node
+- [groups-that-never-enrolled](bugs/queues/groups-that-never-enrolled.md): Each node asks a grown topic's leaders once which groups its first partition doesn't know
 - [job-dated-1969-stopped-its-queue](bugs/queues/job-dated-1969-stopped-its-queue.md): Kafka's builder refuses negative timestamps, which Produce admits
 - [job-in-the-bucket-stopped-local-ones](bugs/queues/job-in-the-bucket-stopped-local-ones.md): Old messages are served only just after the bucket has answered
 - [jobs-were-dropped-by-default](bugs/queues/jobs-were-dropped-by-default.md): The default limit of five deliveries is gone, and failing jobs come alone and take turns
@@ -379,6 +403,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [repeated-deletion-was-refused-yet-lost-jobs](bugs/queues/repeated-deletion-was-refused-yet-lost-jobs.md): Joins wait for a failed deletion's retry
 - [reset-replayed-other-partitions](bugs/queues/reset-replayed-other-partitions.md): They were taken for added partitions
 - [retention-took-a-message-before-its-letter](bugs/queues/retention-took-a-message-before-its-letter.md): Retention stops at a dying message, whose letter may then exceed the quota
+- [settled-members-were-hurried](bugs/groups/settled-members-were-hurried.md): a repeated subscription passed for a step of a rebalance, and a pace of 3 s crashed a client
 
 ### Fetches and metadata
 
@@ -389,6 +414,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-deposed-leader-serves-deleted-messages](bugs/reads/a-deposed-leader-serves-deleted-messages.md): a fetch is now confirmed by a commit, the followers or the controller
 - [a-fetch-is-empty-during-a-move](bugs/reads/a-fetch-is-empty-during-a-move.md): each way of withholding records had to remember to say so, and two didn't
 - [a-fetch-repeated-old-offsets](bugs/reads/a-fetch-repeated-old-offsets.md): nothing is said of a partition that is still arriving
+- [a-leader-said-not-leader](bugs/reads/a-leader-said-not-leader.md): a fetch that wouldn't wait for messages didn't wait for a move either
 - [a-leader-too-slow-to-search](bugs/reads/a-leader-too-slow-to-search.md): writes that waited for a search of a slow disk never made its leader give way
 - [a-move-shows-an-open-transaction](bugs/reads/a-move-shows-an-open-transaction.md): readers found a new piece before its transactions' row had come
 - [a-prepared-read-outlives-a-cleaning](bugs/reads/a-prepared-read-outlives-a-cleaning.md): with a bucket, deleted keys came back from a read that another consumer had left
@@ -436,13 +462,15 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-producer-older-than-a-forgotten-name](bugs/producers/a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
 - [a-producer-that-returns-to-many-partitions](bugs/producers/a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [a-refusal-makes-librdkafka-repeat-others](bugs/producers/a-refusal-makes-librdkafka-repeat-others.md): open: it sends unanswered batches again under a new epoch, and no node can safely tell
+- [a-renamed-librdkafka](bugs/producers/a-renamed-librdkafka.md): it is now told by its versions too, and one class reads clients' names
 - [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): the connection was closed, so its producer retried until it timed out; a node now takes 100 MiB, one such request at a time
-- [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): backups now have producers' rows, cut to the saved messages
+- [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): backups have producers' rows, and a retry whose row is missing is refused
 - [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
 - [a-stored-batch-refused-for-good](bugs/producers/a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [a-taken-back-sequence-waits-for-its-batch](bugs/producers/a-taken-back-sequence-waits-for-its-batch.md): Other messages wait two seconds for the batch whose sequence they took, and restamped retries carry a digest
 - [a-very-late-retry](bugs/producers/a-very-late-retry.md): a retry after a day, or after 15 minutes on a busy partition, was stored twice
 - [adding-a-partition-denies-a-new-topic](bugs/producers/adding-a-partition-denies-a-new-topic.md): it answered from the node's own catalog, without a sync
+- [advances-outran-the-quota](bugs/producers/advances-outran-the-quota.md): one advance at a time for newer Java, none for a client that ignores its throttle time, and each repays its own
 - [an-archive-damaged-everywhere](bugs/producers/an-archive-damaged-everywhere.md): forgotten producers waited for good, and no loss could be accepted
 - [an-old-retry-after-a-setting-changed](bugs/producers/an-old-retry-after-a-setting-changed.md): the log's copy and the retry are compared by their messages
 - [an-old-retry-waits-for-the-bucket](bugs/producers/an-old-retry-waits-for-the-bucket.md): open: only the evicted original has its offset
@@ -452,8 +480,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [delivered-but-never-stored](bugs/producers/delivered-but-never-stored.md): a forgotten producer's second batch overtook its first, and librdkafka reported both
 - [early-is-not-out-of-order](bugs/producers/early-is-not-out-of-order.md): an answer that made librdkafka duplicate or stop
 - [find-hanging-fails](bugs/producers/find-hanging-fails.md): only leaders answered DescribeProducers
+- [good-messages-were-blamed](bugs/producers/good-messages-were-blamed.md): replies named no records, and the comparison with Kafka stopped at any error
 - [kafkajs-cannot-repeat-a-transaction](bugs/producers/kafkajs-cannot-repeat-a-transaction.md): its next try looked like a repeat of the aborted batch
-- [kafkajs-drops-a-partition-from-its-retry](bugs/producers/kafkajs-drops-a-partition-from-its-retry.md): open, and why no node's answer prevents it
+- [kafkajs-drops-a-partition-from-its-retry](bugs/producers/kafkajs-drops-a-partition-from-its-retry.md): after a change of leader its producers are shown new brokers, which turns the loss into a repeat
 - [librdkafkas-abort-waits-for-its-timeout](bugs/producers/librdkafkas-abort-waits-for-its-timeout.md): a defect of the client, which Kafka shows too; flushing first avoids it
 - [moves-reorder-plain-producers](bugs/producers/moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
 - [other-messages-under-a-stored-sequence](bugs/producers/other-messages-under-a-stored-sequence.md): kafkajs's new messages were acknowledged as a retry, and dropped
@@ -474,6 +503,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-clock-jump-during-a-restore](bugs/recovery/a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start
 - [a-commit-across-a-loss-is-hidden-later](bugs/recovery/a-commit-across-a-loss-is-hidden-later.md): once its neighbours' aborts were unlisted, a scan took it for aborted too
 - [a-commit-in-a-forgotten-partition](bugs/recovery/a-commit-in-a-forgotten-partition.md): it stopped `group describe` and `group seek`; the lag after a loss is still open
+- [a-fork-outside-the-three-best-logs](bugs/recovery/a-fork-outside-the-three-best-logs.md): After restored controllers had restarted, one history of a journal went without any preview naming it
+- [a-hidden-commit-went-unnamed](bugs/recovery/a-hidden-commit-went-unnamed.md): the preview now names it, and its messages are set aside first
+- [a-journal-that-nobody-held-went-unasked](bugs/recovery/a-journal-that-nobody-held-went-unasked.md): logs now count the journals, and each waits for two logs or for the operator
 - [a-jump-without-an-id](bugs/recovery/a-jump-without-an-id.md): a jump now passes over the ids that retained pieces have
 - [a-late-commit-hides-a-loss](bugs/recovery/a-late-commit-hides-a-loss.md): so did a commit of what had been polled before it; now a member's commits count as old until it has rejoined
 - [a-loss-ends-librdkafkas-producer](bugs/recovery/a-loss-ends-librdkafkas-producer.md): the batch after an accepted loss left a gap, which was fatal to it
@@ -502,6 +534,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [replicas-that-parted](bugs/recovery/replicas-that-parted.md): Replicas that have parted ways are always noticed
 - [set-aside-messages-without-headers](bugs/recovery/set-aside-messages-without-headers.md): `journal given-up` could not give a message back whole
 - [stale-logs-after-lost-metadata](bugs/recovery/stale-logs-after-lost-metadata.md): After lost metadata, stale logs don't outvote the complete one
+- [the-audit-chose-between-histories](bugs/recovery/the-audit-chose-between-histories.md): after lost metadata it could set aside acknowledged messages that no preview had named; now it asks
 - [the-preview-missed-added-nodes](bugs/recovery/the-preview-missed-added-nodes.md): after a restart of all nodes, it asked only those that the old metadata listed
 - [the-seek-after-a-loss](bugs/recovery/the-seek-after-a-loss.md): the runbook's advice moved a lagging group forward
 - [the-seek-took-a-commits-epoch](bugs/recovery/the-seek-took-a-commits-epoch.md): `--back-only` rewrote commits that it didn't move, which hid the loss
@@ -562,9 +595,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-crowd-displaced-unanswered-hellos](bugs/security/a-crowd-displaced-unanswered-hellos.md): hellos now wait in borrowed places, and the latest new address goes first
 - [a-granted-right-is-refused](bugs/security/a-granted-right-is-refused.md): a node that hadn't heard of a new ACL gave an error that clients take as final
 - [a-hang-up-read-byte-by-byte](bugs/security/a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
+- [a-new-login-met-a-hang-up](bugs/security/a-new-login-met-a-hang-up.md): a node catches up before a SCRAM challenge, and judges a PLAIN password again
 - [a-request-waited-for-its-own-debt](bugs/security/a-request-waited-for-its-own-debt.md): a creation of 100,000 topics got no answer in 10 s
 - [a-revocation-outlasts-lost-metadata](bugs/security/a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then
 - [a-revocation-that-a-node-cannot-hear](bugs/security/a-revocation-that-a-node-cannot-hear.md): bounded to a minute on the small side of a split
+- [a-revocation-was-confirmed-too-soon](bugs/security/a-revocation-was-confirmed-too-soon.md): only the operator's commands asked whether the nodes had heard
 - [a-revoked-login-at-a-woken-node](bugs/security/a-revoked-login-at-a-woken-node.md): a request's sync brought the revocation, and nothing looked
 - [a-revoked-login-returns-as-an-owner](bugs/security/a-revoked-login-returns-as-an-owner.md): rotate took a restricted login that no ACL named for a new one
 - [a-revoked-operator-at-a-woken-node](bugs/security/a-revoked-operator-at-a-woken-node.md): an old reading of the operators' file still said yes
@@ -616,6 +651,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
 - [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
 - [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): The pass takes that batch whole, and leaves its remaining keys to the next
+- [a-rebuild-gave-up-on-an-eviction-that-was-nearly-done](bugs/bucket/a-rebuild-gave-up-on-an-eviction-that-was-nearly-done.md): an empty replica waits on while its leader halves what is left
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
@@ -628,12 +664,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
 - [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
 - [a-spared-value-and-its-tombstone-go-together](bugs/storage/a-spared-value-and-its-tombstone-go-together.md): a consumer that had read the value never saw its deletion
+- [a-table-is-cleaned-a-stretch-at-a-time](bugs/storage/a-table-is-cleaned-a-stretch-at-a-time.md): a pass needed room for all that was left of the last copy; now a swap can keep copies
 - [a-table-on-scarce-disks-was-never-cleaned](bugs/storage/a-table-on-scarce-disks-was-never-cleaned.md): A pass that has no room for its whole copy ends early, and still uses the later keys
 - [a-trim-by-the-old-retention](bugs/storage/a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
 - [a-write-was-refused-before-its-partition-moved](bugs/storage/a-write-was-refused-before-its-partition-moved.md): the write now waits while its partition moves
 - [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): placeholders take the damaged batches' place
 - [an-earlier-restore-misses-a-moved-copy](bugs/bucket/an-earlier-restore-misses-a-moved-copy.md): wrong clocks chose a backup with the partition's new piece, and one from before the copy that it lists
+- [an-early-pass-relied-on-another-journal](bugs/storage/an-early-pass-relied-on-another-journal.md): an accepted loss could leave keys with no value; and a first cleaning was given up again and again
 - [an-outage-filled-the-window-for-pieces](bugs/bucket/an-outage-filled-the-window-for-pieces.md): reads that waited for the bucket kept every place in their tenant's window
 - [cleaned-batches-ignore-their-limits](bugs/storage/cleaned-batches-ignore-their-limits.md): survivors were packed to 256 KiB and compressed at the default level, whatever they came from
 - [cleaning-rests-on-a-backlog](bugs/storage/cleaning-rests-on-a-backlog.md): a pass that ran out of room for keys waited a second before the next
@@ -650,6 +688,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [kafkajs-backs-off-from-a-node](bugs/bucket/kafkajs-backs-off-from-a-node.md): it now gets no records and no error; the other answers are worse
 - [large-messages-stop-a-cleaning](bugs/storage/large-messages-stop-a-cleaning.md): their batches are now kept as they are
 - [messages-are-evicted-unchecked](bugs/bucket/messages-are-evicted-unchecked.md): every byte is read back after the upload and before the eviction
+- [no-time-for-the-first-versions-backups](bugs/bucket/no-time-for-the-first-versions-backups.md): a restore of cluster version 1's backups states no time, and needs --accept-missing
 - [nodes-disagree-on-the-prefix-or-key](bugs/bucket/nodes-disagree-on-the-prefix-or-key.md): nodes mark the place that they use, and most of them decide
 - [one-gone-object-blocks-a-journals-map](bugs/bucket/one-gone-object-blocks-a-journals-map.md): a new map has whatever can be found
 - [outdated-table-of-contents](bugs/storage/outdated-table-of-contents.md): a partition served another journal's batches
@@ -670,6 +709,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [two-full-replicas](bugs/storage/two-full-replicas.md): two full disks stopped a partition for a minute while others had room
 - [two-savers-of-the-catalog-share-a-name](bugs/bucket/two-savers-of-the-catalog-share-a-name.md): two nodes saved it in the same millisecond
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
+- [versions-stay-behind-delete-markers](bugs/bucket/versions-stay-behind-delete-markers.md): erasure asks the bucket about versions, and sweeps hidden keys
 - [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
 
 ### Testing and measuring
@@ -711,6 +751,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [ratis-closes-under-its-own-threads](bugs/controller/ratis-closes-under-its-own-threads.md): a commit or a step-down could go on after the voter had closed
 - [slow-controller-disk](bugs/controller/slow-controller-disk.md): one slow disk slowed every failover
 - [slow-disks-prevent-failover](bugs/controller/slow-disks-prevent-failover.md): each election was given up before its votes were flushed
+- [slow-flushes-passed-for-broken-links](bugs/controller/slow-flushes-passed-for-broken-links.md): a leader was demoted for its links when every disk was slow; the test had passed by its seed
 - [stale-metadata-behind-a-one-way-cut](bugs/controller/stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
 - [stragglers-after-a-stall-are-fenced](bugs/controller/stragglers-after-a-stall-are-fenced.md): the patience for a stall of most nodes ended the moment that half had answered
 - [the-next-controller-fences-for-every-journal](bugs/controller/the-next-controller-fences-for-every-journal.md): `safe-to-stop` checked the leading controller's heirs only against its own journals

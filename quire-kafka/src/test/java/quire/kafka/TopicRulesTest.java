@@ -112,7 +112,9 @@ class TopicRulesTest {
 
             var answer = Requests.acknowledgement(client);
             assertThat(answer.recordErrors()).hasSize(16_384);
-            assertThat(answer.logStartOffset()).as("which a deposed leader would get wrong").isEqualTo(-1);
+            assertThat(answer.logStartOffset())
+                    .as("which a deposed leader would get wrong")
+                    .isEqualTo(-1);
         }
     }
 

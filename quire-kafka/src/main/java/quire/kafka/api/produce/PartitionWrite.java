@@ -1,8 +1,6 @@
 package quire.kafka.api.produce;
 
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
@@ -23,7 +21,6 @@ import quire.kafka.batch.BatchRules;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
 import quire.kafka.batch.MessagesDigest;
-import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
