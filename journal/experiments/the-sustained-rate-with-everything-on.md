@@ -1,0 +1,38 @@
+# The sustained rate with everything on
+<!-- index: Measurements | the baseline: 0.3.0 sustains about 35,000 messages a second on a node of four cores, with half of them idle -->
+
+The target is 150,000 messages a second for each node of four cores. This is where the speed work starts.
+
+Three such nodes ran on an otherwise idle 32-core AMD EPYC virtual machine, whose memory had been touched first. They had TLS, logins, 3,000 tenants with their own connections and groups,
+and MinIO over HTTPS. The builds took turns under one generator. Every message was verified, and no request to the bucket failed during a hold.
+
+```
+benchmarks/service --quire LAUNCHER
+```
+
+| build | sustained msgs/s, all nodes | quiet ack p50; p99, ms | µs a message | cores a node | the bucket's threads, of those | uploaded; evicted, MB/s |
+|---|--:|---|--:|--:|--:|---|
+| 0.3.0 | 104,378 | 4.3; 40 | 51.5 | 1.79 | 0.33 | 106; 112 |
+| `2349906e` | 116,640 | 4.4; 44 | 48.2 | 1.87 | 0.39 | 119; 127 |
+| 0.3.0 | 139,968 | 4.5; 48 | 44.4 | 2.07 | 0.45 | 144; 143 |
+| `2349906e` | 83,106 | 4.5; 42 | 64.5 | 1.78 | 0.32 | 86; 87 |
+| 0.3.0 | 103,188 | 4.6; 49 | 56.9 | 1.96 | 0.38 | 108; 108 |
+| `2349906e` | 86,185 | 4.1; 30 | 54.9 | 1.58 | 0.29 | 88; 94 |
+
+**The medians are 104,000 for 0.3.0, and 86,000 for the build with the fixes since.** That is 35,000 and 29,000 a node. A run took 3.5 to 6 minutes.
+
+- **Whether the fixes cost anything is open.** The ranges overlap. The machine waited ten times longer than usual for its host in the fourth run, and the sixth was capped by its search. A comparison at a fixed rate would settle it.
+- **The quiet p99 binds, while half of the cores idle.** It rises slowly with the rate: about 30 ms at 45,000 to 90,000 a second, and 40 to 75 ms at 105,000 to 155,000. So a little noise moves the result a long way.
+- The collector paused each node about once a second, for 10 ms at the median and 30 at most. That is 1% of the time, so it is a likely part of the p99. It wasn't traced.
+- The engine's thread ran for 0.71 to 0.73 of the time at every rate, [even in an overload](../decisions/the-benchmark-behaves-as-javas-client.md#what-each-change-gained) at 210,000, with over a core idle.
+- An independent measurement held 150,000 at a p99 of 23 ms with MinIO over plain HTTP. It also had another generator and free flushes, so HTTPS is only a guess at the difference.
+
+## A fault of the search
+
+In the sixth run two probes failed just after the warm-up, so the search never went above them, though its hold passed with room to spare. Now, if the first hold passes, holds climb by 10% until one fails.
+The runs above are from before that change. It could have raised only the last two, since the others' first holds failed.
+
+## The bucket's memory
+
+A search writes up to 100 GB. Shorter retention doesn't free the bucket, since backups keep dead objects for 156 times `bucket.upload.seconds`, and topics that keep very little aren't uploaded at all.
+So the script empties MinIO's large files 40 s after they were written, and fails a run in which a node meets one.
