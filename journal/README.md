@@ -206,6 +206,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [each-pacing-loop-on-and-off](experiments/each-pacing-loop-on-and-off.md): rounds and guest loops earn their place; the backlog's pace showed no gain; no request stands out against 27be2b82
 - [failover-with-the-pool](experiments/failover-with-the-pool.md): a benchmark that waited for empty journals, and stalls before and after partitions could move
 - [figures-for-moving-partitions](experiments/figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
+- [flat-throughput-measured-again](experiments/flat-throughput-measured-again.md): 150,000 partitions gave 1.02 and 0.83 of the rate with 1,000, in one run each; a first attempt measured only cold nodes
 - [idle-tenants](experiments/idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
 - [journals-per-node](experiments/journals-per-node.md): leading 3, 10 or 30
 - [many-groups-producers-and-monitors](experiments/many-groups-producers-and-monitors.md): 30,000 committing groups through kills, millions of passing producers, and a monitor of every partition
@@ -217,6 +218,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
 - [stalls-of-cold-starved-nodes](experiments/stalls-of-cold-starved-nodes.md): the fixes since 9ae158a8 left the margin of the straggler's campaign as it was, and it is thin
 - [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
+- [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): the baseline: 0.3.0 sustains about 35,000 messages a second on a node of four cores, with half of them idle
 - [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
@@ -261,6 +263,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [simulator-findings](experiments/simulator-findings.md): those that the simulator found
 - [stalls-with-two-replicas-or-little-cpu](experiments/stalls-with-two-replicas-or-little-cpu.md): two old reports of long stalls, made again on one machine
 - [tests-that-changed](experiments/tests-that-changed.md): which tests the fixes made looser, which had to be, and what was restored
+- [the-front-end-in-the-simulator](experiments/the-front-end-in-the-simulator.md): four commits, kept as a patch, that run the real Produce and Fetch under simulated faults
 - [the-numbered-promises](experiments/the-numbered-promises.md): the numbered list (P1, P2, …) that the recorded checks cite
 - [the-promises-checked-again](experiments/the-promises-checked-again.md): which held after the fixes, which broke, and which nobody checked
 - [the-promises-checked-as-a-service](experiments/the-promises-checked-as-a-service.md): recorded runs under faults, each promise's verdict, and what nobody checked
@@ -715,6 +718,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Testing and measuring
 
 - [a-burst-test-raced-an-election](bugs/tests/a-burst-test-raced-an-election.md): followers that had heard nothing for a second could win a vote as the network healed
+- [a-full-run-on-shared-cores](bugs/tests/a-full-run-on-shared-cores.md): only WRITES_RESUME broke, and three of them matched 0.3.0 on cores of their own
 - [the-idle-check-looked-late](bugs/tests/the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
 
 ### The controller
