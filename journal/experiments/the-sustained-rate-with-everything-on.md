@@ -21,7 +21,7 @@ benchmarks/service --quire LAUNCHER
 
 **The medians are 104,000 for 0.3.0, and 86,000 for the build with the fixes since.** That is 35,000 and 29,000 a node. A run took 3.5 to 6 minutes.
 
-- **Whether the fixes cost anything is open.** The ranges overlap. The machine waited ten times longer than usual for its host in the fourth run, and the sixth was capped by its search. A comparison at a fixed rate would settle it.
+- These ranges overlap. The machine waited ten times longer than usual for its host in the fourth run, and the sixth was capped by its search. [A fixed rate](#at-a-fixed-rate) shows more.
 - **The quiet p99 binds, while half of the cores idle.** It rises slowly with the rate: about 30 ms at 45,000 to 90,000 a second, and 40 to 75 ms at 105,000 to 155,000. So a little noise moves the result a long way.
 - The collector paused each node about once a second, for 10 ms at the median and 30 at most. That is 1% of the time, so it is a likely part of the p99. It wasn't traced.
 - The engine's thread ran for 0.71 to 0.73 of the time at every rate, [even in an overload](../decisions/the-benchmark-behaves-as-javas-client.md#what-each-change-gained) at 210,000, with over a core idle.
@@ -36,3 +36,18 @@ The runs above are from before that change. It could have raised only the last t
 
 A search writes up to 100 GB. Shorter retention doesn't free the bucket, since backups keep dead objects for 156 times `bucket.upload.seconds`, and topics that keep very little aren't uploaded at all.
 So the script empties MinIO's large files 40 s after they were written, and fails a run in which a node meets one.
+
+## At a fixed rate
+
+On the same kind of machine, the builds then took turns at 35,000 a second for each node, held for 60 s. Every message was verified.
+
+```
+benchmarks/service --rate 35000 --quire LAUNCHER
+```
+
+| build | quiet ack p50, ms | p99, ms | µs a message | the collector's pauses a second |
+|---|---|---|---|---|
+| 0.3.0 | 4.5, 4.6, 4.5 | 43, 52, 42 | 56.7, 53.6, 52.3 | 0.8, 0.9, 0.9 |
+| `a6e97662` | 4.7, 4.8, 4.8 | 56, 60, 63 | 54.3, 54.2, 54.0 | 1.1, 1.4, 1.3 |
+
+**The fixes cost something: the p99 is 1.39 times 0.3.0's, and the ranges don't overlap.** CPU is the same, but the collector pauses half as often again. That points to more allocation or more live objects, and wasn't traced.
