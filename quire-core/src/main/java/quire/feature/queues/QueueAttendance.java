@@ -2,6 +2,7 @@ package quire.feature.queues;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,21 +57,49 @@ public final class QueueAttendance {
 
     private static CompletableFuture<Roster> askFirstPartition(
             NodeContext node, Topic topic, Route route, Set<String> known, Set<String> unenrolled) {
+        return listGroups(node, topic, route)
+                .thenCompose(reply ->
+                        reply.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)
+                                ? adopt(led, route, reply.get(), known, unenrolled)
+                                        .thenCompose(roster -> dropOvertaken(node, topic, route, reply.get(), known)
+                                                .thenApply(_ -> roster))
+                                : WatchedFuture.completedFuture(Roster.UNSETTLED));
+    }
+
+    private static CompletableFuture<Optional<QueueMessage.GroupsListed>> listGroups(
+            NodeContext node, Topic topic, Route route) {
         int firstJournal = node.cluster().catalog().routeOf(topic, 0).journal();
         int leader = node.cluster().topology().leaderOf(firstJournal);
         if (leader == JournalRow.NOBODY) {
-            return WatchedFuture.completedFuture(Roster.UNSETTLED);
+            return WatchedFuture.completedFuture(Optional.empty());
         }
         return node.calls()
                 .ask(
                         () -> leader,
                         id -> new QueueMessage.ListGroups(firstJournal, id, route.partitionId()),
                         QueueMessage.GroupsListed.class,
-                        PATIENCE)
-                .thenCompose(reply ->
-                        reply.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)
-                                ? adopt(led, route, reply.get(), known, unenrolled)
-                                : WatchedFuture.completedFuture(Roster.UNSETTLED));
+                        PATIENCE);
+    }
+
+    /**
+     * Asks again once rows have been reserved. A group that was listed and no longer is has been deleted meanwhile, and its deletion
+     * may have passed here before its row.
+     */
+    private static CompletableFuture<Void> dropOvertaken(
+            NodeContext node, Topic topic, Route route, QueueMessage.GroupsListed before, Set<String> known) {
+        if (known.containsAll(before.groups())) {
+            return WatchedFuture.completedFuture(null);
+        }
+        return listGroups(node, topic, route).thenAccept(after -> {
+            if (after.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)) {
+                before.groups().stream()
+                        .filter(group ->
+                                !known.contains(group) && !after.get().groups().contains(group))
+                        .forEach(group -> led.log()
+                                .appendControl(new QueueEntry.DropQueue(
+                                        route.pieceId(), group, QueueEntry.TICKET_FOR_RESERVED)));
+            }
+        });
     }
 
     private static CompletableFuture<Roster> adopt(

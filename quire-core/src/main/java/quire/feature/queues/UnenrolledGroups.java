@@ -3,6 +3,7 @@ package quire.feature.queues;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
 import quire.model.WatchedFuture;
@@ -30,6 +32,11 @@ final class UnenrolledGroups {
     private static final int MOST_TOPICS_REMEMBERED = 10_000;
     private static final PeerCalls.Patience PATIENCE = PeerCalls.Patience.once(500);
 
+    /** Long enough for a deletion that has met a failover. */
+    private static final long DELETION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private record Sighting(Set<String> groups, long nanos) {}
+
     /** What the leaders have answered so far. */
     private static final class Census {
         final Set<String> groups = new TreeSet<>();
@@ -38,13 +45,14 @@ final class UnenrolledGroups {
 
     private final NodeContext node;
     private final Set<Long> topicsWithout = new HashSet<>();
+    private final Map<Long, Sighting> sightings = new HashMap<>();
 
     UnenrolledGroups(NodeContext node) {
         this.node = node;
     }
 
     /**
-     * Gives nothing if a leader doesn't answer. Finds none while a node of 0.3.0 leads any of the partitions: it can't be asked, and
+     * Gives nothing if a leader doesn't answer, or the groups have only just been found. Finds none while a node of 0.3.0 leads any of the partitions: it can't be asked, and
      * wouldn't spare those groups' jobs itself.
      */
     CompletableFuture<Optional<Set<String>>> find(Topic topic) {
@@ -106,8 +114,23 @@ final class UnenrolledGroups {
                 topicsWithout.clear();
             }
             topicsWithout.add(topic.number());
+            sightings.remove(topic.number());
+            return Optional.of(Set.of());
         }
-        return Optional.of(all.groups);
+        return haveLasted(topic, all.groups) ? Optional.of(all.groups) : Optional.empty();
+    }
+
+    /** A group that is being deleted looks the same for a moment. A row that was reserved for it would outlive it, and hold cleaning up. */
+    private boolean haveLasted(Topic topic, Set<String> groups) {
+        if (sightings.get(topic.number()) instanceof Sighting first
+                && first.groups().containsAll(groups)) {
+            return node.elapsedNanos() - first.nanos() >= DELETION_NANOS;
+        }
+        if (sightings.size() == MOST_TOPICS_REMEMBERED) {
+            sightings.clear();
+        }
+        sightings.put(topic.number(), new Sighting(groups, node.elapsedNanos()));
+        return false;
     }
 
     /** Says nothing unless it serves every one of the partitions, since a queue moves with its partition. */

@@ -196,7 +196,7 @@ class CompactedQueueTest {
         }
 
         @Test
-        void addedPartitionAsksOnceWhileItWaitsAndCountsWhatItsAbsentGroupLoses() {
+        void addedPartitionAsksNoMoreWhileItWaitsAndCountsWhatItsAbsentGroupLoses() {
             order(QueueOrder.Verb.START);
             compactPromptly();
             SimulatedPartition added = addPartition();
@@ -206,7 +206,9 @@ class CompactedQueueTest {
             Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
 
             cluster.runFor(ofMinutes(9));
-            assertThat(questions).hasValue(1);
+            assertThat(questions)
+                    .as("one for its groups, and one to check the row that it reserved")
+                    .hasValue(2);
             cluster.runFor(ofSeconds(70));
 
             assertThat(added.readRecords()).hasSize(1);
