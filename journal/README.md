@@ -365,6 +365,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-partial-reset-replayed-added-partitions](bugs/queues/a-partial-reset-replayed-added-partitions.md): A group enrols in a topic's first partition, with the count of partitions
 - [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
 - [a-refusal-in-mid-rebalance-is-ignored](bugs/groups/a-refusal-in-mid-rebalance-is-ignored.md): A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss
+- [a-reservation-outlived-its-group](bugs/queues/a-reservation-outlived-its-group.md): two races between a group's deletion and an added partition's roster
 - [a-stale-assignment-stops-an-upgrade](bugs/groups/a-stale-assignment-stops-an-upgrade.md): the library's assignor failed on a partition that doesn't exist
 - [aborted-job-was-cleaned-away-uncounted](bugs/queues/aborted-job-was-cleaned-away-uncounted.md): They count as expired in a `read_uncommitted` queue
 - [acceptance-failed-yet-took-effect](bugs/queues/acceptance-failed-yet-took-effect.md): A repeat is confirmed, or is told that the outcome is unknown

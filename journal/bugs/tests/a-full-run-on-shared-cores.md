@@ -14,3 +14,17 @@ To tell starvation from a regression, three of the nine ran again beside 0.3.0, 
 
 Both differential tests, `MovingPartitionsTest`, `HousekeepingTest`, `LettersOnFullDisksTest`, `MisbehavingClientsTest` and one case of `RatisQuorumTest` failed in that run too, on timeouts or on differences that rest on timing.
 No test was changed for any of these.
+
+## One failure on a quiet machine
+
+A full run of a6e97662 had the machine to itself, and all those passed. But `HALF_REACHABLE` broke `WRITES_RESUME`: in `UNDIALLABLE`, one Java producer waited 10.3 s for one partition, which other producers wrote to after 4 s.
+The victim was the active controller. It was fenced after 2 s, briefly served clients again, and still didn't know the new leaders after 7 s. Meanwhile the partition was moved twice.
+
+**The cause wasn't found.** A guess is that the producer kept asking that node, since `NOT_ENOUGH_REPLICAS` makes Java retry without refreshing its metadata. The recorder keeps no log of the client that would show it.
+
+| `bin/faults --kinds UNDIALLABLE --aims CONTROLLER --faults 7 --nodes 5`, seeds 1 and 2 | median stall of 14 | longest |
+|---|--:|--:|
+| 0.3.0 | 4.9 s | 8.8 s |
+| a6e97662 | 5.0 s | 5.8 s |
+
+So it looks like the tail of an old weakness. The test wasn't changed.
