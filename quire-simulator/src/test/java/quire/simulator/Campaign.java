@@ -18,6 +18,7 @@ public final class Campaign {
             usage: bin/simulate --seeds A..B [--threads N] [--stop-at-first]   runs those schedules, A and B included
                                 [--with-bucket]                                but only those of them that have a bucket
                                 [--with-transactions]                          or that have transactions
+                                [--with-all-features]                          or all features at once
                    bin/simulate --seed N [--messages]                          replays one, telling what happens
                    bin/simulate --traffic NODES                                counts what the controller of a busy cluster sends""";
     private static final int FAILURES_SHOWN = 40;
@@ -34,7 +35,7 @@ public final class Campaign {
         return run(firstSeed, lastSeed, _ -> true, threads, stopAtFirst);
     }
 
-    private static Result run(long firstSeed, long lastSeed, LongPredicate isWanted, int threads, boolean stopAtFirst) {
+    static Result run(long firstSeed, long lastSeed, LongPredicate isWanted, int threads, boolean stopAtFirst) {
         SortedMap<Long, String> failures = new ConcurrentSkipListMap<>();
         Map<Situation, Integer> reached = new ConcurrentHashMap<>();
         AtomicLong next = new AtomicLong(firstSeed);
@@ -80,7 +81,9 @@ public final class Campaign {
                     valueOf("--threads", words, "" + Runtime.getRuntime().availableProcessors()));
             LongPredicate isWanted =
                     each -> (!words.contains("--with-bucket") || TieringWorkload.settings(each) != null)
-                            && (!words.contains("--with-transactions") || TransactionWorkload.isPartOf(each));
+                            && (!words.contains("--with-transactions") || TransactionWorkload.isPartOf(each))
+                            && (!words.contains("--with-all-features")
+                                    || Extras.of(each).allFeatures());
             report(
                     Long.parseLong(seeds[0]),
                     Long.parseLong(seeds[1]),

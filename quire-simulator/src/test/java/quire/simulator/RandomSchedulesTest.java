@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RandomSchedulesTest {
     private static final int WITH_EXTRAS = 60;
+    private static final int SEARCHED_FOR_ALL_FEATURES = 600;
 
     @Test
     @Tag("cores:8")
@@ -32,6 +33,22 @@ class RandomSchedulesTest {
         assertThat(result.failures().values()).isEmpty();
         assertThat(result.reached().keySet()).containsAll(Situation.ofExtras());
         assertThat(result.reached().get(Situation.ALL_FEATURES_AT_ONCE)).isGreaterThan(WITH_EXTRAS / 10);
+    }
+
+    @Test
+    @Tag("cores:8")
+    void moreSchedulesWithAllFeaturesKeepEveryPromise() {
+        int threads = Runtime.getRuntime().availableProcessors();
+
+        Campaign.Result result = Campaign.run(
+                Extras.FIRST_SEED + WITH_EXTRAS,
+                Extras.FIRST_SEED + SEARCHED_FOR_ALL_FEATURES - 1,
+                seed -> Extras.of(seed).allFeatures(),
+                threads,
+                false);
+
+        assertThat(result.failures().values()).isEmpty();
+        assertThat(result.reached().get(Situation.ALL_FEATURES_AT_ONCE)).isGreaterThan(SEARCHED_FOR_ALL_FEATURES / 4);
     }
 
     @Test
