@@ -7,6 +7,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaPackage;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quire.kafka.FrontEndClock;
 import quire.model.UnexpectedFailure;
 import quire.model.WatchedFuture;
 import quire.spi.UsesFeatures;
@@ -55,6 +57,39 @@ class LayeringTest {
                 .callMethod(System.class, "nanoTime")
                 .orShould()
                 .callMethod(System.class, "currentTimeMillis")
+                .check(QUIRE);
+    }
+
+    /** The simulator runs them, and gives them a {@link FrontEndClock} and their threads. */
+    @Test
+    void whatServesWritesAndReadsUsesNoneOfTheJdksClocksTimersOrRandomNumbers() {
+        DescribedPredicate<JavaAccess<?>> real = DescribedPredicate.describe(
+                "is a real clock, timer or thread",
+                access -> access.getName().matches("nanoTime|currentTimeMillis|delayedExecutor|commonPool|SYSTEM")
+                        || (access.getName().matches("orTimeout|completeOnTimeout")
+                                && !access.getTargetOwner().isEquivalentTo(FrontEndClock.class))
+                        || (access instanceof JavaCall<?> call
+                                && call.getName().matches("(supply|run)Async")
+                                && call.getTarget().getRawParameterTypes().size() == 1));
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "quire.kafka.net..",
+                        "quire.kafka.api.produce..",
+                        "quire.kafka.api.fetch..",
+                        "quire.kafka.api.query..",
+                        "quire.kafka.batch..",
+                        "quire.kafka.cluster..",
+                        "quire.kafka.compat..",
+                        "quire.kafka.quota..")
+                // The first owns the real sockets and threads. The others pace a log, and draw salts.
+                .and()
+                .haveNameNotMatching(".*\\.(ClientPort(\\$.*)?|AsyncCall|NamelessTopics|TopicIds)")
+                .should()
+                .accessTargetWhere(real)
+                .orShould()
+                .dependOnClassesThat()
+                .haveNameMatching("java\\..*(Random|\\.Executors|ThreadPoolExecutor|ThreadMXBean|\\.Timer|\\.Clock)")
                 .check(QUIRE);
     }
 

@@ -38,6 +38,7 @@ import quire.broker.Broker;
 import quire.feature.quotas.GroupHoldings;
 import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupStats;
+import quire.kafka.FrontEndClock;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
@@ -141,7 +142,7 @@ final class GroupsFixture implements AutoCloseable {
                 principal,
                 Runnable::run,
                 Runnable::run,
-                new ConnectionAllowance(new Accounts(broker, false, Runnable::run)),
+                new ConnectionAllowance(new Accounts(broker, false, Runnable::run, FrontEndClock.SYSTEM)),
                 () -> true,
                 cancellation,
                 clientSoftware.isEmpty() ? ClientSoftware.UNGREETED : new ClientSoftware(3, clientSoftware, "1"),

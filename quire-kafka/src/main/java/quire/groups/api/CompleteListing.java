@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.groups.api.ListingShares.Share;
 import quire.groups.coordinator.Futures;
+import quire.kafka.FrontEndClock;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.StaleMetadataException;
@@ -49,7 +50,7 @@ public final class CompleteListing {
 
     public CompleteListing(Broker broker, ShardListings listings, ListingShares shares, LongSupplier nanoClock) {
         this.broker = broker;
-        this.locator = new PartitionLocator(broker);
+        this.locator = new PartitionLocator(broker, FrontEndClock.SYSTEM);
         this.listings = listings;
         this.shares = shares;
         this.nanoClock = nanoClock;

@@ -12,6 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
 import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.groups.coordinator.Futures;
+import quire.kafka.FrontEndClock;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionLocator;
@@ -37,7 +38,7 @@ public final class ReusedOffsets {
 
     public ReusedOffsets(Broker broker) {
         this.broker = broker;
-        this.locator = new PartitionLocator(broker);
+        this.locator = new PartitionLocator(broker, FrontEndClock.SYSTEM);
     }
 
     /** Takes the commits as they are stored. Fails, retriably, while a leader that it needs doesn't answer. */

@@ -84,7 +84,7 @@ public final class ConfirmingLocator {
      */
     public <T> CompletableFuture<T> acrossMoves(
             List<Question> questions, Supplier<CompletableFuture<T>> lookUp, Executor executor) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PartitionLocator.STAYING_MILLIS);
+        long deadlineNanos = locator.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(PartitionLocator.STAYING_MILLIS);
         return acrossMoves(questions, lookUp, deadlineNanos, executor);
     }
 
@@ -93,7 +93,8 @@ public final class ConfirmingLocator {
         Set<Route> before = routesThatStay(questions);
         return lookUp.get()
                 .thenComposeAsync(
-                        answer -> before.containsAll(routesThatStay(questions)) || System.nanoTime() - deadlineNanos > 0
+                        answer -> before.containsAll(routesThatStay(questions))
+                                        || locator.clock().nanos() - deadlineNanos > 0
                                 ? WatchedFuture.completedFuture(answer)
                                 : acrossMoves(questions, lookUp, deadlineNanos, executor),
                         executor);

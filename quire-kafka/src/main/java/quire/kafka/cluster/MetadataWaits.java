@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import quire.broker.ClusterView;
 import quire.broker.ServingState;
+import quire.kafka.FrontEndClock;
 import quire.model.WatchedFuture;
 
 /** How long each sort of request waits for a controller to confirm this node's metadata. */
@@ -21,12 +22,16 @@ final class MetadataWaits {
     /** Long enough for the controllers to replace a lost leader. */
     private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
-    private static final Executor SOON = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+    private static final long RETRY_MILLIS = 100;
 
     private final ClusterView broker;
+    private final FrontEndClock clock;
+    private final Executor soon;
 
-    MetadataWaits(ClusterView broker) {
+    MetadataWaits(ClusterView broker, FrontEndClock clock) {
         this.broker = broker;
+        this.clock = clock;
+        soon = clock.delayed(RETRY_MILLIS, TimeUnit.MILLISECONDS, clock.spareThreads());
     }
 
     CompletableFuture<Boolean> request() {
@@ -37,7 +42,7 @@ final class MetadataWaits {
         if (broker.servingState() != ServingState.SERVING) {
             return WatchedFuture.completedFuture(false);
         }
-        return broker.sync().completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS);
+        return clock.completeOnTimeout(broker.sync(), false, patienceMillis, TimeUnit.MILLISECONDS);
     }
 
     CompletableFuture<Boolean> requestBriefly() {
@@ -46,13 +51,13 @@ final class MetadataWaits {
 
     /** For a request whose refusal many clients would not retry. */
     CompletableFuture<Boolean> requestPatiently() {
-        return requestUntil(System.nanoTime() + ELECTION_NANOS);
+        return requestUntil(clock.nanos() + ELECTION_NANOS);
     }
 
     private CompletableFuture<Boolean> requestUntil(long deadlineNanos) {
         return request()
-                .thenCompose(synced -> synced || System.nanoTime() - deadlineNanos > 0
+                .thenCompose(synced -> synced || clock.nanos() - deadlineNanos > 0
                         ? WatchedFuture.completedFuture(synced)
-                        : WatchedFuture.completedFuture(deadlineNanos).thenComposeAsync(this::requestUntil, SOON));
+                        : WatchedFuture.completedFuture(deadlineNanos).thenComposeAsync(this::requestUntil, soon));
     }
 }

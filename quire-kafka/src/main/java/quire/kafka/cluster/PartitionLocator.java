@@ -15,6 +15,7 @@ import quire.broker.ReadableJournal;
 import quire.broker.ServingState;
 import quire.kafka.Caller;
 import quire.kafka.FrontDoor;
+import quire.kafka.FrontEndClock;
 import quire.kafka.names.Namespace;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
@@ -48,6 +49,7 @@ public final class PartitionLocator {
     private static final Location UNKNOWN_ID = new Location.Unknown(Errors.UNKNOWN_TOPIC_ID);
 
     private final Broker broker;
+    private final FrontEndClock clock;
     private final FrontDoor frontDoor;
     private final UnadvertisedBrokers unadvertised;
     private final MetadataWaits sync;
@@ -65,21 +67,18 @@ public final class PartitionLocator {
     public record LeaderHint(NodeInfo node, int epoch) {}
 
     /** For those who tell clients no addresses. */
-    public PartitionLocator(Broker broker) {
-        this(broker, FrontDoor.NONE);
+    public PartitionLocator(Broker broker, FrontEndClock clock) {
+        this(broker, FrontDoor.NONE, new UnadvertisedBrokers(clock::nanos), clock);
     }
 
-    public PartitionLocator(Broker broker, FrontDoor frontDoor) {
-        this(broker, frontDoor, new UnadvertisedBrokers(System::nanoTime));
-    }
-
-    public PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers unadvertised) {
+    public PartitionLocator(Broker broker, FrontDoor frontDoor, UnadvertisedBrokers unadvertised, FrontEndClock clock) {
         this(
                 broker,
+                clock,
                 frontDoor,
                 unadvertised,
-                new MetadataWaits(broker),
-                PendingLeaderships.watch(broker),
+                new MetadataWaits(broker, clock),
+                PendingLeaderships.watch(broker, clock),
                 Caller.ANYONE,
                 Namespace.FULL,
                 null);
@@ -87,6 +86,7 @@ public final class PartitionLocator {
 
     private PartitionLocator(
             Broker broker,
+            FrontEndClock clock,
             FrontDoor frontDoor,
             UnadvertisedBrokers unadvertised,
             MetadataWaits sync,
@@ -96,6 +96,7 @@ public final class PartitionLocator {
             @Nullable AclOperation operation) {
         this.operation = operation;
         this.broker = broker;
+        this.clock = clock;
         this.frontDoor = frontDoor;
         this.unadvertised = unadvertised;
         this.sync = sync;
@@ -123,7 +124,11 @@ public final class PartitionLocator {
         AclOperation checked = viewer.mayDoAnything() ? null : doing;
         return viewer == caller && names.equals(namespace) && checked == operation
                 ? this
-                : new PartitionLocator(broker, frontDoor, unadvertised, sync, pending, viewer, names, checked);
+                : new PartitionLocator(broker, clock, frontDoor, unadvertised, sync, pending, viewer, names, checked);
+    }
+
+    public FrontEndClock clock() {
+        return clock;
     }
 
     public Caller caller() {

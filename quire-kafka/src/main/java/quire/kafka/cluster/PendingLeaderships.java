@@ -1,7 +1,9 @@
 package quire.kafka.cluster;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import quire.broker.Broker;
+import quire.kafka.FrontEndClock;
 import quire.model.WatchedFuture;
 
 /**
@@ -19,7 +22,8 @@ import quire.model.WatchedFuture;
  * beats the handoff by a few milliseconds, and after a refusal it would back off for a hundred or more. Also knows which have just come.
  */
 final class PendingLeaderships implements Broker.Listener {
-    private final Set<CompletableFuture<Void>> waiting = ConcurrentHashMap.newKeySet();
+    private final Set<CompletableFuture<Void>> waiting = Collections.synchronizedSet(new LinkedHashSet<>());
+    private final FrontEndClock clock;
 
     private record News(long partitionId, long atNanos) {}
 
@@ -27,8 +31,12 @@ final class PendingLeaderships implements Broker.Listener {
     /** The same, oldest first. Only for the engine's thread. */
     private final ArrayDeque<News> inOrder = new ArrayDeque<>();
 
-    static PendingLeaderships watch(Broker broker) {
-        var pending = new PendingLeaderships();
+    private PendingLeaderships(FrontEndClock clock) {
+        this.clock = clock;
+    }
+
+    static PendingLeaderships watch(Broker broker, FrontEndClock clock) {
+        var pending = new PendingLeaderships(clock);
         broker.listen(pending);
         return pending;
     }
@@ -37,8 +45,8 @@ final class PendingLeaderships implements Broker.Listener {
         return recent.get(partitionId) instanceof News news && isRecent(news);
     }
 
-    private static boolean isRecent(News news) {
-        return System.nanoTime() - news.atNanos() < TimeUnit.MILLISECONDS.toNanos(PartitionLocator.RECENT_MILLIS);
+    private boolean isRecent(News news) {
+        return clock.nanos() - news.atNanos() < TimeUnit.MILLISECONDS.toNanos(PartitionLocator.RECENT_MILLIS);
     }
 
     /**
@@ -47,10 +55,10 @@ final class PendingLeaderships implements Broker.Listener {
      * @param patienceMillis counted from this call, and 0 for a partition that isn't early
      */
     <T> CompletableFuture<Void> await(List<T> partitions, ToIntFunction<T> patienceMillis, Executor executor) {
-        long startNanos = System.nanoTime();
+        long startNanos = clock.nanos();
         Iterator<T> rest = partitions.iterator();
         ToLongFunction<T> leftNanos = partition ->
-                TimeUnit.MILLISECONDS.toNanos(patienceMillis.applyAsInt(partition)) - (System.nanoTime() - startNanos);
+                TimeUnit.MILLISECONDS.toNanos(patienceMillis.applyAsInt(partition)) - (clock.nanos() - startNanos);
         return awaitFrom(rest.next(), rest, leftNanos, executor);
     }
 
@@ -71,7 +79,7 @@ final class PendingLeaderships implements Broker.Listener {
             return WatchedFuture.completedFuture(null);
         }
         T next = awaited;
-        return news.completeOnTimeout(null, nanos, TimeUnit.NANOSECONDS)
+        return clock.completeOnTimeout(news, null, nanos, TimeUnit.NANOSECONDS)
                 .whenComplete((_, _) -> waiting.remove(news))
                 .thenComposeAsync(_ -> awaitFrom(next, rest, leftNanos, executor), executor);
     }
@@ -82,7 +90,7 @@ final class PendingLeaderships implements Broker.Listener {
             News old = inOrder.remove();
             recent.remove(old.partitionId(), old);
         }
-        inOrder.add(new News(partitionId, System.nanoTime()));
+        inOrder.add(new News(partitionId, clock.nanos()));
         recent.put(partitionId, inOrder.getLast());
         wakeAll();
     }

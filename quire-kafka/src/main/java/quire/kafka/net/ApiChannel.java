@@ -1,6 +1,7 @@
 package quire.kafka.net;
 
 import java.util.concurrent.TimeUnit;
+import quire.kafka.FrontEndClock;
 import quire.kafka.quota.ConnectionAllowance;
 
 /** One connection's use of one API: its endpoint, and the requests that it has outstanding. */
@@ -10,12 +11,14 @@ final class ApiChannel {
     /** Whether its next request has had to wait for a debt. */
     boolean wasLeftUnread;
 
+    private final FrontEndClock clock;
     private int unanswered;
     private long pausedAtNanos;
     private long pauseMillis;
 
     ApiChannel(Connection connection, ApiRoute route) {
         this.route = route;
+        clock = connection.loop.clock();
         endpoint = route.endpoints().apply(connection.loop, connection.session.caller());
     }
 
@@ -29,7 +32,7 @@ final class ApiChannel {
     }
 
     void pause(long millis) {
-        pausedAtNanos = System.nanoTime();
+        pausedAtNanos = clock.nanos();
         pauseMillis = millis;
     }
 
@@ -38,7 +41,7 @@ final class ApiChannel {
         if (pauseMillis == 0) {
             return 0;
         }
-        long passedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - pausedAtNanos);
+        long passedMillis = TimeUnit.NANOSECONDS.toMillis(clock.nanos() - pausedAtNanos);
         return (int) Math.max(0, Math.min(pauseMillis, mostMillis) - passedMillis);
     }
 

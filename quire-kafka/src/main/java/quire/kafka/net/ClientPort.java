@@ -1,7 +1,6 @@
 package quire.kafka.net;
 
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -13,24 +12,29 @@ import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
+import quire.kafka.FrontEndClock;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.kafka.ThreadProgress;
-import quire.kafka.net.share.HugeRequests;
 import quire.model.WatchedFuture;
 import quire.pacing.ClientLoop;
+import quire.pacing.SocketCancellation;
 import quire.pacing.Transport;
 import quire.security.Tls;
 import quire.security.admission.GuardedPort;
@@ -44,12 +48,16 @@ public final class ClientPort {
     /** Chunks of 4 MiB, the least that a loop takes from the system. */
     private static final int PAGES_PER_CHUNK_LOG2 = 9;
 
+    /** For each loop. A caller has two queues, so two callers can't take them all. */
+    private static final int SIDE_THREADS = 5;
+
     private final KafkaConfig config;
     private final int nodeId;
     private final BooleanSupplier admitsClients;
     private final EventLoopGroup group;
     private final PooledByteBufAllocator allocator;
     private final Map<EventExecutor, Loop> loops = new LinkedHashMap<>();
+    private final List<ExecutorService> sidePools = new ArrayList<>();
     private final ReplyQueueWatch replyQueues;
     private @Nullable GuardedPort listener;
 
@@ -72,14 +80,28 @@ public final class ClientPort {
                 };
         allocator = new PooledByteBufAllocator(
                 true, 0, config.loops().count(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
-        var disconnects = new DisconnectThrottle(
-                () -> broker.cluster().topology().journals().stream().anyMatch(row -> broker.led(row.id()) != null),
-                System.nanoTime());
-        var huge = new HugeRequests();
-        group.forEach(
-                executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config, disconnects, huge)));
+        List<Loop.Threads> threads = new ArrayList<>();
+        group.forEach(executor -> threads.add(new Loop.Threads(executor, addSidePool())));
+        List<Loop> all = Loop.forNode(threads, allocator, config, broker, FrontEndClock.SYSTEM);
+        for (int i = 0; i < all.size(); i++) {
+            loops.put(threads.get(i).own(), all.get(i));
+        }
         replyQueues = new ReplyQueueWatch(
-                loops.values().stream().map(loop -> loop.replySamples).toList());
+                loops.values().stream().map(loop -> loop.replySamples).toList(), System.nanoTime());
+    }
+
+    private Executor addSidePool() {
+        var pool = new ThreadPoolExecutor(
+                SIDE_THREADS,
+                SIDE_THREADS,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("kafka-side", true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        sidePools.add(pool);
+        return pool;
     }
 
     public List<Loop> loops() {
@@ -108,8 +130,9 @@ public final class ClientPort {
                     RemoteEndpoint call = UnauthenticatedConnection.on(channel).call();
                     boolean standsIn = call.proxyPort() instanceof Integer dialled
                             && config.frontDoor().meantAnotherThan(nodeId, dialled);
-                    channel.pipeline()
-                            .addLast(new Connection(channel, call.from(), standsIn, loop, reception.receive(channel)));
+                    loop.serve(
+                            new ClientSocket(channel, call.from(), standsIn, () -> new SocketCancellation(channel)),
+                            reception.receive(channel));
                 } else {
                     channel.close();
                 }
@@ -175,6 +198,6 @@ public final class ClientPort {
                 .completeOnTimeout(null, Connection.FAREWELL_MILLIS + 100, TimeUnit.MILLISECONDS)
                 .join();
         group.shutdownGracefully(0, 200, TimeUnit.MILLISECONDS).awaitUninterruptibly(300);
-        loops.values().forEach(Loop::stopSideThreads);
+        sidePools.forEach(ExecutorService::shutdownNow);
     }
 }

@@ -3,7 +3,7 @@ package quire.kafka.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -73,8 +73,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Whether it has written to or read from a journal. */
     boolean wasServed;
 
-    private final SocketChannel channel;
-    final long openedNanos = System.nanoTime();
+    private final DuplexChannel channel;
+    final long openedNanos;
 
     private final RequestBuffer buffer;
     private final RequestReader reader;
@@ -98,20 +98,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Negative until it has carried an idempotent producer's batch to a journal. */
     private long sparedUntilSeconds = -1;
 
-    Connection(SocketChannel channel, InetSocketAddress client, boolean standsIn, Loop loop, ClientSession session) {
-        this.channel = channel;
+    Connection(ClientSocket socket, Loop loop, ClientSession session) {
+        channel = socket.channel();
+        openedNanos = loop.clock().nanos();
         this.loop = loop;
         this.session = session;
         allowance = session.allowance();
-        this.client = client;
-        this.standsIn = standsIn;
+        client = socket.client();
+        standsIn = socket.standsIn();
         caller = session.caller();
         share = loop.shares.join(caller.tenant());
         buffer = new RequestBuffer(loop.allocator());
         reader = new RequestReader(this, buffer);
         responses = new ResponseQueue(channel, loop, share.replies(), this::attendSoon);
         stalls = new StallWatch(loop, buffer, reader, responses);
-        hangUps = new HangUpWatch(channel, this, buffer, responses);
+        hangUps = new HangUpWatch(socket, loop, buffer, responses);
         throttle = new Throttle(this, buffer);
         ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
         if (tls != null) {
@@ -236,11 +237,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void startUntilBlocked() {
-        long began = buffer.size() == 0 ? 0 : System.nanoTime();
+        long began = buffer.size() == 0 ? 0 : loop.clock().nanos();
         long last = began;
         while ((state == State.OPEN || state == State.ABANDONED) && (progress = startNext()) == Progress.STARTED) {
             LoopTime time = share.time();
-            long now = time != null || buffer.size() > 0 ? System.nanoTime() : began;
+            long now = time != null || buffer.size() > 0 ? loop.clock().nanos() : began;
             if (time != null) {
                 time.worked(last, now);
                 last = now;
@@ -365,7 +366,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     boolean mayBeSentAway() {
-        return loop.disconnects.mayDismiss(openedNanos, wasServed, System.nanoTime()) && !isSpared();
+        return loop.disconnects.mayDismiss(openedNanos, wasServed, loop.clock().nanos()) && !isSpared();
     }
 
     void hold(boolean hold) {

@@ -33,7 +33,7 @@ final class ConnectionLateCheck implements LateRequestCheck {
 
     /** On the loop. Returns whether it is settled. */
     boolean settleIfDue() {
-        if (!isSettled() && lateBytes.millisInDoubt(System.nanoTime()) == 0) {
+        if (!isSettled() && lateBytes.millisInDoubt(loop.clock().nanos()) == 0) {
             cleared = !mayHideHangUp.getAsBoolean();
             settled.complete(null);
         }
@@ -49,7 +49,9 @@ final class ConnectionLateCheck implements LateRequestCheck {
     private void settleWhenDue() {
         if (!settleIfDue()) {
             loop.timers()
-                    .set(new LongPollTimers.Alarm(this::settleWhenDue), lateBytes.millisInDoubt(System.nanoTime()));
+                    .set(
+                            new LongPollTimers.Alarm(this::settleWhenDue),
+                            lateBytes.millisInDoubt(loop.clock().nanos()));
         }
     }
 

@@ -1,12 +1,12 @@
 package quire.kafka.net;
 
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import quire.kafka.spec.OnDisconnect;
 import quire.model.RequestCancellation;
 import quire.pacing.LateBytes;
 import quire.pacing.ReceiveBuffer;
-import quire.pacing.SocketCancellation;
 import quire.pacing.TcpInfo;
 
 /** Finds out whether one connection's client has given up on a request, though its hang-up has yet to be read. */
@@ -14,27 +14,30 @@ final class HangUpWatch {
     /** Also what is assumed behind a front door, or if the kernel doesn't tell. */
     private static final int LONGEST_ROUND_TRIP_MILLIS = 100;
 
-    private final SocketChannel channel;
+    private final Channel channel;
+    private final Supplier<RequestCancellation> cancellations;
     private final InetSocketAddress client;
     private final Loop loop;
     private final RequestBuffer buffer;
     private final ResponseQueue responses;
-    private final LateBytes lateBytes = new LateBytes(System.nanoTime());
+    private final LateBytes lateBytes;
 
     /** The last request began in {@link quire.kafka.LateRequestCheck}, so it may wait and try again. None may overtake it. */
     private boolean mayBeRepeated;
 
-    HangUpWatch(SocketChannel channel, Connection connection, RequestBuffer buffer, ResponseQueue responses) {
-        this.channel = channel;
-        client = connection.client;
-        loop = connection.loop;
+    HangUpWatch(ClientSocket socket, Loop loop, RequestBuffer buffer, ResponseQueue responses) {
+        channel = socket.channel();
+        cancellations = socket.cancellations();
+        client = socket.client();
+        this.loop = loop;
+        lateBytes = new LateBytes(loop.clock().nanos());
         this.buffer = buffer;
         this.responses = responses;
     }
 
     /** Before they are added to the inbox. */
     void bytesArrived() {
-        lateBytes.arrived(System.nanoTime(), buffer.size() > 0);
+        lateBytes.arrived(loop.clock().nanos(), buffer.size() > 0);
     }
 
     boolean mayRepeatLastRequest() {
@@ -49,7 +52,7 @@ final class HangUpWatch {
 
     /** For the request that is about to start, and has left the inbox. */
     RequestCancellation cancellation(ApiRoute route) {
-        RequestCancellation socket = new SocketCancellation(channel);
+        RequestCancellation socket = cancellations.get();
         if (!route.doesHarmLate() || !(lateBytes.startOfLastSilence() instanceof Long silentFrom)) {
             return socket;
         }

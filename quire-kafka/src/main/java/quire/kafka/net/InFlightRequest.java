@@ -1,7 +1,5 @@
 package quire.kafka.net;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,8 +28,6 @@ import quire.model.UnexpectedFailure;
 public final class InFlightRequest {
     /** A fetch has no keyed lists and its session merges repeats, so a consumer that lists all its partitions is spared. */
     private static final int FEW_FETCH_ITEMS = 4096;
-
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final ApiChannel channel;
     private final Connection connection;
@@ -211,9 +207,9 @@ public final class InFlightRequest {
         share.background()
                 .execute(
                         () -> {
-                            long began = THREADS.getCurrentThreadCpuTime();
+                            long began = loop().clock().threadCpuNanos();
                             guarded(task).run();
-                            allowance().chargeTime(THREADS.getCurrentThreadCpuTime() - began);
+                            allowance().chargeTime(loop().clock().threadCpuNanos() - began);
                             admittedDebtMillis = allowance().workDebtMillis(header.apiKey());
                         },
                         () -> !isAbandoned() && (replies().isExhausted() || isInDebtToOthers()));

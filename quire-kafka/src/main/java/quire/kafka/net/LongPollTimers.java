@@ -1,10 +1,11 @@
 package quire.kafka.net;
 
-import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import quire.kafka.FrontEndClock;
 
 /**
  * Timers for long polls, nearly all of which are cancelled. Those due in the same tick share a ring and one real timer,
@@ -14,7 +15,8 @@ public final class LongPollTimers {
     private static final int TICK_MILLIS = 8;
     private static final int EXACT_BELOW_MILLIS = 100;
 
-    private final EventLoop eventLoop;
+    private final EventExecutor eventLoop;
+    private final FrontEndClock clock;
     private final Executor mailbox;
     private final Long2ObjectMap<Alarm> ringsByDueMillis = new Long2ObjectOpenHashMap<>();
 
@@ -36,14 +38,15 @@ public final class LongPollTimers {
         }
     }
 
-    LongPollTimers(EventLoop eventLoop, Executor mailbox) {
+    LongPollTimers(EventExecutor eventLoop, Executor mailbox, FrontEndClock clock) {
+        this.clock = clock;
         this.mailbox = mailbox;
         this.eventLoop = eventLoop;
     }
 
     /** Never rings early. Replaces the alarm's earlier time, if it had one. */
     public void set(Alarm alarm, long delayMillis) {
-        long now = Math.floorDiv(System.nanoTime(), 1_000_000);
+        long now = Math.floorDiv(clock.nanos(), 1_000_000);
         int tick = delayMillis < EXACT_BELOW_MILLIS ? 1 : TICK_MILLIS;
         long due = Math.ceilDiv(now + 1 + delayMillis, tick) * tick;
         Alarm head = ringsByDueMillis.get(due);

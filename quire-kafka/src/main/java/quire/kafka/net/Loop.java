@@ -1,9 +1,9 @@
 package quire.kafka.net;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -14,6 +14,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import quire.broker.Broker;
+import quire.kafka.FrontEndClock;
 import quire.kafka.KafkaConfig;
 import quire.kafka.net.share.Counter;
 import quire.kafka.net.share.HugeRequests;
@@ -32,6 +34,9 @@ public final class Loop implements ReadBarrier.Scheduler {
     private static final int MAIL_PER_TURN = 4096;
     private static final long BULK_NANOS_PER_TURN = 1_000_000;
 
+    /** @param side for long tasks */
+    public record Threads(EventExecutor own, Executor side) {}
+
     static final class Counters {
         final Counter connections = new Counter();
         final Counter requests = new Counter();
@@ -43,12 +48,13 @@ public final class Loop implements ReadBarrier.Scheduler {
     }
 
     final Counters counters = new Counters();
-    final ReplySamples replySamples = new ReplySamples();
+    final ReplySamples replySamples;
     final Shares shares;
     final KafkaConfig config;
     final DisconnectThrottle disconnects;
 
-    private final EventLoop eventLoop;
+    private final EventExecutor eventLoop;
+    private final FrontEndClock clock;
     private final ByteBufAllocator allocator;
     private final LongPollTimers timers;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -56,23 +62,49 @@ public final class Loop implements ReadBarrier.Scheduler {
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
     private final Runnable turn = this::turn;
     private final Queue<Connection> needAttention = new ArrayDeque<>();
-    private final Set<Connection> connections = new HashSet<>();
+    private final Set<Connection> connections = new LinkedHashSet<>();
     private boolean inTurn;
     private volatile long seconds;
 
     Loop(
-            EventLoop eventLoop,
+            Threads threads,
             ByteBufAllocator allocator,
             KafkaConfig config,
+            FrontEndClock clock,
             DisconnectThrottle disconnects,
             HugeRequests huge) {
-        this.eventLoop = eventLoop;
+        this.eventLoop = threads.own();
+        this.clock = clock;
+        replySamples = new ReplySamples(clock::nanos);
         this.allocator = allocator;
         this.config = config;
         this.disconnects = disconnects;
-        shares = new Shares(config.limits().memoryBytes() / config.loops().count(), huge, this, this::executeBulk);
-        timers = new LongPollTimers(eventLoop, this::executeBulk);
+        shares = new Shares(
+                config.limits().memoryBytes() / config.loops().count(),
+                huge,
+                this,
+                this::executeBulk,
+                threads.side(),
+                clock);
+        timers = new LongPollTimers(eventLoop, this::executeBulk, clock);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** All of one node's, in the order of their threads. */
+    public static List<Loop> forNode(
+            List<Threads> threads, ByteBufAllocator allocator, KafkaConfig config, Broker broker, FrontEndClock clock) {
+        var disconnects = new DisconnectThrottle(
+                () -> broker.cluster().topology().journals().stream().anyMatch(row -> broker.led(row.id()) != null),
+                clock.nanos());
+        var huge = new HugeRequests();
+        return threads.stream()
+                .map(each -> new Loop(each, allocator, config, clock, disconnects, huge))
+                .toList();
+    }
+
+    /** Only for the loop's own thread, which must be the channel's too. */
+    public void serve(ClientSocket socket, ClientSession session) {
+        socket.channel().pipeline().addLast(new Connection(socket, this, session));
     }
 
     /** Any thread may call this. */
@@ -98,6 +130,10 @@ public final class Loop implements ReadBarrier.Scheduler {
 
     public ByteBufAllocator allocator() {
         return allocator;
+    }
+
+    public FrontEndClock clock() {
+        return clock;
     }
 
     public LongPollTimers timers() {
@@ -140,16 +176,13 @@ public final class Loop implements ReadBarrier.Scheduler {
         execute(() -> connections.forEach(Connection::attendSoon));
     }
 
-    CompletableFuture<Void> dismissClients() {
+    /** Closes every connection once it has had the replies that are ready. Any thread may call this. */
+    public CompletableFuture<Void> dismissClients() {
         return WatchedFuture.supplyAsync(() -> List.copyOf(connections), this)
                 .thenComposeAsync(
                         all -> WatchedFuture.allOf(
                                 all.stream().map(Connection::dismiss).toArray(CompletableFuture[]::new)),
                         this);
-    }
-
-    void stopSideThreads() {
-        shares.stop();
     }
 
     private void scheduleTurn() {
@@ -170,8 +203,8 @@ public final class Loop implements ReadBarrier.Scheduler {
                 task.run();
             }
             attendConnections();
-            long began = bulkMail.isEmpty() ? 0 : System.nanoTime();
-            while (!bulkMail.isEmpty() && System.nanoTime() - began < BULK_NANOS_PER_TURN) {
+            long began = bulkMail.isEmpty() ? 0 : clock.nanos();
+            while (!bulkMail.isEmpty() && clock.nanos() - began < BULK_NANOS_PER_TURN) {
                 bulkMail.remove().run();
                 attendConnections();
             }

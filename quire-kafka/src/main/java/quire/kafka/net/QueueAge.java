@@ -1,6 +1,7 @@
 package quire.kafka.net;
 
 import java.util.concurrent.TimeUnit;
+import quire.kafka.FrontEndClock;
 
 /**
  * How long ago a connection's next request may have been sent. Nothing in a request tells, so it is taken to have queued
@@ -13,6 +14,7 @@ final class QueueAge {
     /** More than the sockets of a client, a front door and a node hold together. */
     private static final int MAX_QUEUED_BYTES = 32 << 20;
 
+    private final FrontEndClock clock;
     private boolean isWaiting;
     private boolean hasQueue;
     private long waitBeganNanos;
@@ -25,14 +27,19 @@ final class QueueAge {
     private long bytesSinceMark;
 
     /** The client counts no time before this against any request that is still to be answered. */
-    private long countedFromNanos = System.nanoTime();
+    private long countedFromNanos;
+
+    QueueAge(FrontEndClock clock) {
+        this.clock = clock;
+        countedFromNanos = clock.nanos();
+    }
 
     /** The next request has to wait, or still has to. */
     void beginWait() {
         if (isWaiting) {
             return;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.nanos();
         isWaiting = true;
         waitBeganNanos = nowNanos;
         if (!hasQueue || nowNanos - waitEndedNanos > CALM_NANOS) {
@@ -44,7 +51,7 @@ final class QueueAge {
 
     /** The client is about to add a throttle time to the timeouts of all that it has sent, and to send nothing for so long. */
     void leaveOut(int throttleMillis) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.nanos();
         long nanos = TimeUnit.MILLISECONDS.toNanos(throttleMillis);
         countedFromNanos = nowNanos + nanos;
         sentAfterNanos = (sentAfterNanos - nowNanos < 0 ? sentAfterNanos : nowNanos) + nanos;
@@ -53,7 +60,7 @@ final class QueueAge {
     void endWait() {
         if (isWaiting) {
             isWaiting = false;
-            waitEndedNanos = System.nanoTime();
+            waitEndedNanos = clock.nanos();
         }
     }
 
@@ -63,7 +70,7 @@ final class QueueAge {
         bytesSinceMark += bytes;
         if (hasQueue && bytesSinceMark >= MAX_QUEUED_BYTES) {
             sentAfterNanos = markNanos - sentAfterNanos > 0 ? markNanos : sentAfterNanos;
-            mark(System.nanoTime());
+            mark(clock.nanos());
         }
     }
 
@@ -74,16 +81,16 @@ final class QueueAge {
 
     /** Whether the next request is waiting, or one ahead of it has just been. */
     boolean hasQueue() {
-        return hasQueue && (isWaiting || System.nanoTime() - waitEndedNanos <= CALM_NANOS);
+        return hasQueue && (isWaiting || clock.nanos() - waitEndedNanos <= CALM_NANOS);
     }
 
     /** Only while it {@link #hasQueue}. */
     long mostMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentAfterNanos);
+        return TimeUnit.NANOSECONDS.toMillis(clock.nanos() - sentAfterNanos);
     }
 
     /** Of the next request's own wait. */
     long waitedMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitBeganNanos);
+        return TimeUnit.NANOSECONDS.toMillis(clock.nanos() - waitBeganNanos);
     }
 }

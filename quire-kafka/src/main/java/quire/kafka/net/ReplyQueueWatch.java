@@ -19,11 +19,13 @@ final class ReplyQueueWatch {
     private static final long LATELY_NANOS = SECONDS.toNanos(8);
 
     private final List<ReplySamples> loops;
-    private long lookedNanos = System.nanoTime() - LATELY_NANOS;
-    private long seenNanos = lookedNanos;
+    private long lookedNanos;
+    private long seenNanos;
 
-    ReplyQueueWatch(List<ReplySamples> loops) {
+    ReplyQueueWatch(List<ReplySamples> loops, long nowNanos) {
         this.loops = loops;
+        lookedNanos = nowNanos - LATELY_NANOS;
+        seenNanos = lookedNanos;
     }
 
     synchronized boolean hasLatelySeenQueue(long nowNanos) {

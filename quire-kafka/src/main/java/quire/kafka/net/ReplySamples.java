@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import quire.pacing.TcpInfo;
@@ -21,12 +22,17 @@ final class ReplySamples {
     private record Sample(Supplier<Optional<TcpInfo>> connection, long nanos) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final LongSupplier nanoClock;
     private long unsampledBytes;
+
+    ReplySamples(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
 
     /** For the loop's thread. */
     void onSending(Supplier<Optional<TcpInfo>> connection, long bytes) {
         for (unsampledBytes += bytes; unsampledBytes >= BYTES_PER_SAMPLE; unsampledBytes -= BYTES_PER_SAMPLE) {
-            add(new Sample(connection, System.nanoTime()));
+            add(new Sample(connection, nanoClock.getAsLong()));
         }
     }
 

@@ -43,7 +43,7 @@ public final class StaleMetadataDisconnector implements Endpoint {
             asksWhileAdrift = 0;
             return;
         }
-        long now = System.nanoTime();
+        long now = request.loop().clock().nanos();
         asksWhileAdrift = now - lastAskNanos < REPEAT_NANOS ? asksWhileAdrift + 1 : 1;
         lastAskNanos = now;
         if (asksWhileAdrift >= ASKS_BEFORE_NUDGE) {

@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.FrontEndClock;
 import quire.kafka.net.WriteDeadlines.WaitingWrite;
 import quire.kafka.quota.Advance;
 import quire.kafka.quota.ConnectionAllowance;
@@ -27,8 +28,9 @@ final class Throttle {
     /** A client is no likelier to give up in a shorter wait than during a commit. */
     private static final int NOTICEABLE_WAIT_MILLIS = 10;
 
-    private final QueueAge age = new QueueAge();
-    private final ThrottleTimes throttleTimes = new ThrottleTimes(System.nanoTime());
+    private final QueueAge age;
+    private final ThrottleTimes throttleTimes;
+    private final FrontEndClock clock;
     private final Connection connection;
     private final ConnectionAllowance allowance;
     private final RequestBuffer buffer;
@@ -39,6 +41,9 @@ final class Throttle {
     Throttle(Connection connection, RequestBuffer buffer) {
         this.connection = connection;
         this.buffer = buffer;
+        clock = connection.loop.clock();
+        age = new QueueAge(clock);
+        throttleTimes = new ThrottleTimes(clock.nanos());
         allowance = connection.allowance;
         alarm = new LongPollTimers.Alarm(connection::attendSoon);
         lastHeartbeatNanos = connection.openedNanos - TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_GAP_MILLIS);
@@ -49,13 +54,13 @@ final class Throttle {
         boolean hadAnsweredAll = buffer.size() == 0 && connection.hasAnsweredAll();
         age.arrived(bytes, hadAnsweredAll);
         if (hadAnsweredAll) {
-            throttleTimes.arrivedAfter(connection.answeredCount(), System.nanoTime());
+            throttleTimes.arrivedAfter(connection.answeredCount(), clock.nanos());
         }
     }
 
     /** Of a reply to a write. */
     void noteThrottleTime(int millis) {
-        throttleTimes.tell(millis, System.nanoTime());
+        throttleTimes.tell(millis, clock.nanos());
         if (connection.software.addsThrottleTimesToTimeouts()) {
             age.leaveOut(millis);
         }
@@ -82,7 +87,7 @@ final class Throttle {
             connection.loop.timers().set(alarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
             channel.wasLeftUnread |= waitMillis >= NOTICEABLE_WAIT_MILLIS;
         } else if (RequestReader.FROM_MEMBERS.contains(channel.route.key())) {
-            lastHeartbeatNanos = System.nanoTime();
+            lastHeartbeatNanos = clock.nanos();
         }
         return waitMillis > 0;
     }
@@ -160,7 +165,7 @@ final class Throttle {
         return route.waitMillis(allowance);
     }
 
-    private static long millisSince(long nanos) {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+    private long millisSince(long nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(clock.nanos() - nanos);
     }
 }

@@ -90,12 +90,12 @@ final class TinyRecordGate extends ChannelInboundHandlerAdapter {
     }
 
     private void pass(ChannelHandlerContext context, Object message) {
-        long began = System.nanoTime();
+        long began = connection.loop.clock().nanos();
         context.fireChannelRead(message);
         if (tinyRecords >= RECORDS_PER_CHARGE) {
             connection.allowance.chargeTime((long) NANOS_PER_RECORD * tinyRecords);
             if (connection.share().tinyRecordTime() instanceof LoopTime time) {
-                time.worked(began, System.nanoTime());
+                time.worked(began, connection.loop.clock().nanos());
             }
             tinyRecords = 0;
         }

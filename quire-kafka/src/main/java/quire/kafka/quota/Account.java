@@ -11,6 +11,7 @@ import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
 import quire.feature.usage.Payer;
 import quire.feature.usage.Traffic;
+import quire.kafka.FrontEndClock;
 import quire.model.metadata.Quota;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Tenants;
@@ -37,6 +38,7 @@ final class Account {
     private final Tenants tenants;
     private final Consumer<Account> onChange;
 
+    private final FrontEndClock clock;
     private final long[] limits = new long[QUOTAS.length];
     private final RateMeter[] meters = new RateMeter[RATES];
     private volatile long tenantId;
@@ -47,21 +49,24 @@ final class Account {
     private boolean isChanged;
 
     /** Writes wait only for the debt as it was at their own last read, so that consumers can't keep them waiting. */
-    private long writesHeldUntilNanos = System.nanoTime();
+    private long writesHeldUntilNanos;
 
-    private long turnsEndNanos = System.nanoTime();
+    private long turnsEndNanos;
 
     /** The connections that may still be paying for writes that they had in advance. */
     private @Nullable Set<Repayment> repayments;
 
     /** @param onChange hears of the first count after each {@link #takeCounts} */
-    Account(String tenant, Tenants tenants, RateMeters rates, Consumer<Account> onChange) {
+    Account(String tenant, Tenants tenants, RateMeters rates, FrontEndClock clock, Consumer<Account> onChange) {
         this.tenant = tenant;
         this.tenantId = tenants.idOf(tenant).value();
         this.tenants = tenants;
         this.onChange = onChange;
+        this.clock = clock;
 
-        long now = System.nanoTime();
+        long now = clock.nanos();
+        writesHeldUntilNanos = now;
+        turnsEndNanos = now;
         Arrays.setAll(meters, index -> rates.open(tenant, QUOTAS[index], now));
     }
 
@@ -102,12 +107,12 @@ final class Account {
 
     /** Against the quota alone. */
     synchronized void owe(Quota rate, long amount) {
-        meter(rate).spend(amount, System.nanoTime());
+        meter(rate).spend(amount, clock.nanos());
     }
 
     synchronized void owe(Quota rate, long amount, boolean inAdvance) {
         if (inAdvance) {
-            meter(rate).spendInAdvance(amount, System.nanoTime());
+            meter(rate).spendInAdvance(amount, clock.nanos());
         } else {
             owe(rate, amount);
         }
@@ -118,7 +123,7 @@ final class Account {
      * leaves the other half to writers that wait. None pays for longer than the tenant's whole debt lasts.
      */
     synchronized void charge(Repayment repayment, Quota rate, long amount) {
-        long now = System.nanoTime();
+        long now = clock.nanos();
         if (repayments == null) {
             repayments = new HashSet<>();
         }
@@ -127,15 +132,15 @@ final class Account {
         }
         repayments.add(repayment);
         double millis = 1000.0 * amount / Math.max(1, meter(rate).perSecond(now));
-        repayment.extend(2 * repayments.size() * millis, wholeDebtMillis(rate));
+        repayment.extend(2 * repayments.size() * millis, wholeDebtMillis(rate), now);
     }
 
     synchronized boolean hasRoomForAdvance(Quota rate) {
-        return meter(rate).hasRoomForAdvance(System.nanoTime());
+        return meter(rate).hasRoomForAdvance(clock.nanos());
     }
 
     synchronized int wholeDebtMillis(Quota rate) {
-        return meter(rate).wholeDebtMillis(System.nanoTime());
+        return meter(rate).wholeDebtMillis(clock.nanos());
     }
 
     /** See {@link ConnectionAllowance#readRoom}. */
@@ -143,7 +148,7 @@ final class Account {
         if (limit(Quota.BYTES_OUT) == Quota.UNLIMITED) {
             return Integer.MAX_VALUE;
         }
-        long now = System.nanoTime();
+        long now = clock.nanos();
         long perSecond = meter(Quota.BYTES_OUT).perSecond(now);
         double credit = meter(Quota.BYTES_OUT).credit(now);
         if (-credit > hold.overdraftMillis() / 1000.0 * perSecond) {
@@ -157,17 +162,17 @@ final class Account {
 
     /** While consumers take turns, the debt never falls to zero. So a search waits only for what they would. */
     synchronized int searchWaitMillis() {
-        boolean areTakingTurns = turnsEndNanos - System.nanoTime() > 0;
+        boolean areTakingTurns = turnsEndNanos - clock.nanos() > 0;
         return Math.max(0, waitMillis(Quota.BYTES_OUT) - (areTakingTurns ? FetchHold.MAX_OVERDRAFT_MILLIS : 0));
     }
 
     synchronized double millisToPayForRead(long bytes) {
-        return 1000.0 * bytes / Math.max(1, meter(Quota.BYTES_OUT).perSecond(System.nanoTime()));
+        return 1000.0 * bytes / Math.max(1, meter(Quota.BYTES_OUT).perSecond(clock.nanos()));
     }
 
     synchronized void oweForWritersRead(long bytes) {
         owe(Quota.BYTES_OUT, bytes);
-        writesHeldUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis(Quota.BYTES_OUT));
+        writesHeldUntilNanos = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis(Quota.BYTES_OUT));
     }
 
     synchronized long maxPartitions() {
@@ -175,7 +180,7 @@ final class Account {
     }
 
     synchronized int waitMillis(Quota rate) {
-        long now = System.nanoTime();
+        long now = clock.nanos();
         int wait = meter(rate).waitMillis(now);
         // The quota for reads may have been raised since.
         return rate == Quota.BYTES_IN && writesHeldUntilNanos - now > 0

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
+import quire.kafka.FrontEndClock;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenants;
 
@@ -22,6 +23,7 @@ public final class Accounts {
 
     public final RecentRefusals refusals;
 
+    final FrontEndClock clock;
     private final Broker broker;
     private final boolean hasLogins;
     private final Tenants tenants;
@@ -38,9 +40,10 @@ public final class Accounts {
      * @param hasLogins whether clients log in, so that one that is no tenant is an operator
      * @param background for work that would hold up an event loop
      */
-    public Accounts(Broker broker, boolean hasLogins, Executor background) {
+    public Accounts(Broker broker, boolean hasLogins, Executor background, FrontEndClock clock) {
+        this.clock = clock;
         this.broker = broker;
-        this.refusals = new RecentRefusals(broker.cluster().catalog());
+        this.refusals = new RecentRefusals(broker.cluster().catalog(), clock);
         this.hasLogins = hasLogins;
         this.tenants = broker.cluster().catalog().tenants();
         this.background = background;
@@ -108,7 +111,7 @@ public final class Accounts {
                 pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
             });
         }
-        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, rates, changed::add));
+        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, rates, clock, changed::add));
     }
 
     /** Whether the name has neither a tenant nor topics. Its bill is kept elsewhere. */

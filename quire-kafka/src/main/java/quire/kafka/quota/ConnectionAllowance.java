@@ -22,7 +22,7 @@ public final class ConnectionAllowance {
 
     private final Accounts accounts;
     private final FetchHold fetchHold = new FetchHold();
-    private final Repayment repayment = new Repayment();
+    private final Repayment repayment;
     private @Nullable Account own;
 
     /** The accounts whose debts hold up this connection's writes and reads. */
@@ -39,6 +39,7 @@ public final class ConnectionAllowance {
 
     public ConnectionAllowance(Accounts accounts) {
         this.accounts = accounts;
+        repayment = new Repayment(accounts.clock.nanos());
     }
 
     /** False if the tenant has all the connections that it may. */
@@ -272,7 +273,7 @@ public final class ConnectionAllowance {
 
     /** How long a producer is to keep silent for its own advances, so that they don't pile up. */
     public int repaymentMillis() {
-        int millis = repayment.millisLeft(System.nanoTime());
+        int millis = repayment.millisLeft(accounts.clock.nanos());
         if (millis == 0 || accounts.areDebtsWaived()) {
             return 0;
         }
@@ -302,7 +303,7 @@ public final class ConnectionAllowance {
      * heartbeats behind them.
      */
     public int fetchHoldMillis() {
-        return reader == null ? 0 : fetchHold.millisLeft(reader, debt(reader, Quota.BYTES_OUT), System.nanoTime());
+        return reader == null ? 0 : fetchHold.millisLeft(reader, debt(reader, Quota.BYTES_OUT), accounts.clock.nanos());
     }
 
     /** The quota for which such a request has to wait, if it has to. */

@@ -10,6 +10,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.ResourceType;
 import quire.kafka.Caller;
+import quire.kafka.FrontEndClock;
 import quire.kafka.names.Namespace;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Login;
@@ -51,8 +52,10 @@ public final class RecentRefusals {
     private final SequencedMap<Owner, SequencedMap<Cause, Repeated>> byOwner = new LinkedHashMap<>(16, 0.75f, true);
 
     private final Catalog catalog;
+    private final FrontEndClock clock;
 
-    RecentRefusals(Catalog catalog) {
+    RecentRefusals(Catalog catalog, FrontEndClock clock) {
+        this.clock = clock;
         this.catalog = catalog;
     }
 
@@ -83,7 +86,7 @@ public final class RecentRefusals {
 
     public synchronized void add(String tenant, long tenantId, Cause cause) {
         var causes = byOwner.computeIfAbsent(new Owner(tenant, tenantId), _ -> new LinkedHashMap<>(2, 0.75f, true));
-        causes.merge(cause, new Repeated(cause, 1, System.currentTimeMillis()), Repeated::plus);
+        causes.merge(cause, new Repeated(cause, 1, clock.wallMillis()), Repeated::plus);
         if (causes.size() > MOST_FOR_A_TENANT) {
             causes.pollFirstEntry();
         }

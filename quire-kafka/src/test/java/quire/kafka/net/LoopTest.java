@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import quire.kafka.FrontEndClock;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaConfig.Limits;
 import quire.kafka.KafkaConfig.Loops;
@@ -27,9 +28,10 @@ class LoopTest {
     void aClientIsHeardBeforeTheBulkWorkAheadOfItIsDone() throws Exception {
         var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         var loop = new Loop(
-                group.next(),
+                new Loop.Threads(group.next(), Runnable::run),
                 ByteBufAllocator.DEFAULT,
                 new KafkaConfig("127.0.0.1", 0, Loops.single(), new NewTopics(false, 1), Limits.USUAL),
+                FrontEndClock.SYSTEM,
                 new DisconnectThrottle(() -> false, 0),
                 new HugeRequests());
         var heard = new CompletableFuture<Integer>();
@@ -64,7 +66,6 @@ class LoopTest {
             assertThat(heard.get(30, TimeUnit.SECONDS)).isLessThan(10);
         } finally {
             connected.complete(false);
-            loop.stopSideThreads();
             group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }
     }

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 import quire.pacing.TcpInfo;
 
 class ReplyQueueWatchTest {
-    private final ReplySamples first = new ReplySamples();
-    private final ReplySamples second = new ReplySamples();
-    private final ReplyQueueWatch watch = new ReplyQueueWatch(List.of(first, second));
+    private final ReplySamples first = new ReplySamples(System::nanoTime);
+    private final ReplySamples second = new ReplySamples(System::nanoTime);
+    private final ReplyQueueWatch watch = new ReplyQueueWatch(List.of(first, second), System.nanoTime());
     private final long startNanos = System.nanoTime();
 
     @Test

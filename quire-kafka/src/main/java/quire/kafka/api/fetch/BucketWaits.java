@@ -1,7 +1,7 @@
 package quire.kafka.api.fetch;
 
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -17,7 +17,7 @@ final class BucketWaits {
     private final Set<FetchCursor> prepared = new HashSet<>();
 
     /** What ends each wait. */
-    private final Map<FetchCursor, Runnable> waits = new HashMap<>();
+    private final Map<FetchCursor, Runnable> waits = new LinkedHashMap<>();
 
     BucketWaits(Executor loop) {
         this.loop = loop;

@@ -34,10 +34,11 @@ public final class CursorAllowance {
     private final long total;
     private final Object2LongMap<String> byTenant = new Object2LongOpenHashMap<>();
     private long spare;
-    private long relistedNanos = System.nanoTime();
+    private long relistedNanos;
     private boolean hasWarned;
 
-    CursorAllowance(long memoryBytes) {
+    CursorAllowance(long memoryBytes, long nowNanos) {
+        relistedNanos = nowNanos;
         total = memoryBytes / CURSOR_BYTES;
         spare = total;
     }

@@ -3,7 +3,6 @@ package quire.kafka.api.fetch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -278,7 +277,7 @@ final class DelayedFetch implements Runnable {
     private void waitForMemory() {
         if (placeInLine == null) {
             placeInLine = this::onMemory;
-            setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
+            setDeadline(STARVED_MILLIS + loop.clock().random().nextInt(STARVED_MILLIS));
         }
         inFlight.replies().joinLine(placeInLine);
         become(State.PARKED);

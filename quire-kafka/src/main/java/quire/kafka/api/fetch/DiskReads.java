@@ -1,10 +1,11 @@
 package quire.kafka.api.fetch;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.api.fetch.FetchRecordCollector.DiskRead;
 import quire.kafka.cluster.Location;
@@ -20,7 +21,7 @@ final class DiskReads {
 
     private final List<Wanted> wanted = new ArrayList<>();
     /** A future that is done would keep its batches, dropped or not. */
-    private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+    private final Set<CompletableFuture<?>> unfinished = Collections.synchronizedSet(new LinkedHashSet<>());
 
     private int keptForFirst;
     private int spareBytes;
@@ -70,6 +71,6 @@ final class DiskReads {
     }
 
     void cancel() {
-        unfinished.forEach(read -> read.cancel(false));
+        List.copyOf(unfinished).forEach(read -> read.cancel(false));
     }
 }

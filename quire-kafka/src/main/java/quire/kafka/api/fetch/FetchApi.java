@@ -28,7 +28,7 @@ public final class FetchApi implements Broker.Listener {
         this.loops = loops;
         watches = loops.stream().map(PartitionWatches::new).toList();
         emptyReplies = loops.stream().map(_ -> new EmptyReply()).toList();
-        allowance = new CursorAllowance(sessionMemoryBytes);
+        allowance = new CursorAllowance(sessionMemoryBytes, locator.clock().nanos());
     }
 
     /** A connection's fetches share a session, so they take turns. */

@@ -55,7 +55,7 @@ final class FetchResponseBuilder {
 
     /** How much longer the partitions that are arriving are waited for. Empty if there are none. */
     OptionalInt millisLeftForEarlyCursors() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = session.locator.clock().nanos();
         return early.stream()
                 .filter(cursor -> cursor.earlyUntilNanos != 0)
                 .mapToInt(cursor -> (int) Math.max(1, Math.ceilDiv(cursor.earlyUntilNanos - nowNanos, 1_000_000)))
@@ -115,11 +115,11 @@ final class FetchResponseBuilder {
         boolean isAwaited = cursor.earlyUntilNanos != 0 && cursor.awaitedPiece == route.piece();
         if (!isAwaited && (cursor.watch == null || route.piece() != cursor.piece)) {
             cursor.awaitedPiece = route.piece();
-            cursor.earlyUntilNanos =
-                    System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(session.locator.patienceMillis(route));
+            cursor.earlyUntilNanos = session.locator.clock().nanos()
+                    + TimeUnit.MILLISECONDS.toNanos(session.locator.patienceMillis(route));
         }
         session.watches.attach(cursor, route);
-        return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
+        return cursor.earlyUntilNanos != 0 && session.locator.clock().nanos() - cursor.earlyUntilNanos < 0;
     }
 
     /** A referral gives no offsets, so it needs no proof of leadership. A consumer that is out of range is told so here. */

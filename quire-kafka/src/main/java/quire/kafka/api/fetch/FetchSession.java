@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -117,7 +116,10 @@ final class FetchSession implements Endpoint {
                             .anyMatch(node -> node.rack().equals(rack));
             replicas = isKnown
                     ? new ReplicaChoice(
-                            rack, ConsumerProfile.leavesADeadFollower(request), locator.broker(), System::nanoTime)
+                            rack,
+                            ConsumerProfile.leavesADeadFollower(request),
+                            locator.broker(),
+                            locator.clock()::nanos)
                     : null;
         }
     }
@@ -168,7 +170,7 @@ final class FetchSession implements Endpoint {
 
     private void restart(FetchRequestData request) {
         id = request.sessionEpoch() == FetchMetadata.INITIAL_EPOCH
-                ? ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)
+                ? locator.clock().random().nextInt(1, Integer.MAX_VALUE)
                 : FetchMetadata.INVALID_SESSION_ID;
         generation++;
         // The client chooses the order, but not all clients rotate it to be fair to their partitions.
@@ -228,7 +230,7 @@ final class FetchSession implements Endpoint {
     /** Without cursors that last, nothing tells which partitions were passed over. So now and then any may go first. */
     private void startAnywhereIfDue() {
         if (generation % (FetchCursor.MAX_TIMES_PASSED_OVER + 1) == 0) {
-            for (int skipped = ThreadLocalRandom.current().nextInt(queue.size() + 1); skipped > 0; skipped--) {
+            for (int skipped = locator.clock().random().nextInt(queue.size() + 1); skipped > 0; skipped--) {
                 queue.add(queue.remove());
             }
         }
@@ -300,7 +302,8 @@ final class FetchSession implements Endpoint {
         poll = null;
         if (!keepCursors) {
             // Its next fetch waits in its socket, where it takes none of the node's memory.
-            request.pauseItsKind(allowance.reserveRelisting(cursors.size(), System.nanoTime()));
+            request.pauseItsKind(
+                    allowance.reserveRelisting(cursors.size(), locator.clock().nanos()));
             clear();
         }
     }

@@ -2,7 +2,7 @@ package quire.kafka.api.fetch;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,9 @@ final class PartitionWatches {
         detach(cursor);
         Watch watch = byPartition.getOrCreate(partitionId, _ -> new Watch(partitionId, route.journal()));
         if (watch.first == null) {
-            byJournal.computeIfAbsent(watch.journal, _ -> new HashSet<>()).add(watch);
+            byJournal
+                    .computeIfAbsent(watch.journal, _ -> new ObjectLinkedOpenHashSet<>())
+                    .add(watch);
         } else {
             watch.first.previousWatcher = cursor;
         }
@@ -74,7 +76,9 @@ final class PartitionWatches {
         if (watch.journal != route.journal()) {
             byJournal.get(watch.journal).remove(watch);
             watch.journal = route.journal();
-            byJournal.computeIfAbsent(watch.journal, _ -> new HashSet<>()).add(watch);
+            byJournal
+                    .computeIfAbsent(watch.journal, _ -> new ObjectLinkedOpenHashSet<>())
+                    .add(watch);
         }
         return watch;
     }

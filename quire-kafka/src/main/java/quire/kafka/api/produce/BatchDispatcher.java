@@ -108,7 +108,7 @@ final class BatchDispatcher {
 
     private @Nullable Need applyRules(PartitionWrite write, BatchBytes batch, Topic topic) {
         BatchRules rules = BatchRules.of(topic);
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = locator.clock().wallMillis();
         ApiException objection = batch.isTransactional() && !mayUseTransactionalId()
                 ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception()
                 : rules.objectionTo(batch.length(), write.contents, nowMillis);

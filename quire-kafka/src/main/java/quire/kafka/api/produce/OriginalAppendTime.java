@@ -26,7 +26,7 @@ final class OriginalAppendTime {
                                 && here.topic().number() == topic.number()
                         ? here.journal().readForWrite(topic, here.route(), offset, 1)
                         : WatchedFuture.completedFuture(List.of());
-        read.orTimeout(WAIT_MILLIS, TimeUnit.MILLISECONDS).whenComplete((batches, _) -> {
+        locator.clock().orTimeout(read, WAIT_MILLIS, TimeUnit.MILLISECONDS).whenComplete((batches, _) -> {
             // A read skips a gap in the offsets, so what it finds may be a later batch.
             if (batches != null
                     && !batches.isEmpty()

@@ -110,7 +110,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
 
     void stampAppendTime(byte[] ready) {
         noteRewrite(ready);
-        BatchRewriter.stampAppendTime(ready, System.currentTimeMillis());
+        BatchRewriter.stampAppendTime(ready, call.clock().wallMillis());
         new BatchBytes(ready).stamp(-1, -1);
         stamped = ready;
     }

@@ -12,6 +12,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.RetryContext;
+import quire.kafka.FrontEndClock;
 import quire.kafka.api.produce.BatchDispatcher.Need;
 import quire.kafka.api.produce.unsequenced.UnsequencedWrite;
 import quire.kafka.cluster.PartitionLocator;
@@ -97,6 +98,10 @@ final class ProduceCall {
         dispatcher = new BatchDispatcher(inFlight, locator, session, writes, timeoutMillis, transaction);
     }
 
+    FrontEndClock clock() {
+        return locator.clock();
+    }
+
     ClientProfile client() {
         return writes.isEmpty() ? ClientProfile.OTHER : writes.getFirst().client;
     }
@@ -148,7 +153,7 @@ final class ProduceCall {
         inFlight.inspect(() -> {
             if (inFlight.isGivenUp()) {
                 inFlight.loop().execute(() -> inFlight.giveUp("it left before its batches were checked"));
-            } else if (checks.takeTurn(System.nanoTime())) {
+            } else if (checks.takeTurn(clock().nanos())) {
                 inFlight.loop().execute(then);
             } else {
                 checkBesideLoop(then);

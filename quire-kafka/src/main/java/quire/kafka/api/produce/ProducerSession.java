@@ -21,7 +21,7 @@ final class ProducerSession {
     private boolean overlaps;
 
     ProducerSession(Resends.Room room, UnsequencedWrites.Factory factory, PartitionLocator locator) {
-        resends = new Resends<>(System::nanoTime, room);
+        resends = new Resends<>(locator.clock()::nanos, room);
         this.factory = factory;
         this.locator = locator;
     }

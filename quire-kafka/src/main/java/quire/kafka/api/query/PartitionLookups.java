@@ -38,12 +38,13 @@ final class PartitionLookups {
 
     private final PartitionLocator locator;
     private final RequestContext context;
-    private final long deadlineNanos = System.nanoTime() + LIMIT_NANOS;
+    private final long deadlineNanos;
     private final Queue<Search<?>> waiting = new ConcurrentLinkedQueue<>();
 
     PartitionLookups(PartitionLocator locator, RequestContext context) {
         this.locator = locator;
         this.context = context;
+        deadlineNanos = locator.clock().nanos() + LIMIT_NANOS;
     }
 
     /** Gives an answer that has just been read, unless the partition has gone: it would then have looked empty. */
@@ -106,7 +107,7 @@ final class PartitionLookups {
                     ? WatchedFuture.completedFuture(null)
                     : WatchedFuture.failedFuture(new OutOfTime());
         }
-        Executor later = CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, context.executor());
+        Executor later = locator.clock().delayed(millis, TimeUnit.MILLISECONDS, context.executor());
         return WatchedFuture.runAsync(() -> requireTimeFor(0), later);
     }
 
@@ -155,7 +156,7 @@ final class PartitionLookups {
     private boolean hasTimeFor(int millis) {
         return millis <= MAX_DEBT_MILLIS
                 && context.isConnected().getAsBoolean()
-                && deadlineNanos - System.nanoTime() > TimeUnit.MILLISECONDS.toNanos(millis);
+                && deadlineNanos - locator.clock().nanos() > TimeUnit.MILLISECONDS.toNanos(millis);
     }
 
     private static final class OutOfTime extends ApiException {}

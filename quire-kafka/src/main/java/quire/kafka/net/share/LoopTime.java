@@ -14,7 +14,7 @@ public final class LoopTime {
     private final Executor afterOthers;
     private final SequencedSet<Runnable> line = new LinkedHashSet<>(0);
     private long debtNanos;
-    private long asOfNanos = System.nanoTime();
+    private long asOfNanos;
     private boolean isSliceDue;
     private boolean inSlice;
 

@@ -1,22 +1,16 @@
 package quire.kafka.net.share;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.FrontEndClock;
 
 /**
  * One event loop's pools, and who has a {@link Share} of them. Operators, and everybody while authentication is off, are
  * one caller, but each of their connections has its own request memory, so that a flood is paused before a quiet client.
  */
 public final class Shares {
-    /** A caller has two queues, so two callers can't take them all. */
-    private static final int SIDE_THREADS = 5;
-
     private static final class Member {
         final Share share;
         int connections;
@@ -29,29 +23,32 @@ public final class Shares {
     private final MemoryPool messages;
     private final MemoryPool questions;
     private final MemoryPool replies;
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            SIDE_THREADS,
-            SIDE_THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("kafka-side", true),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final Executor threads;
+    private final FrontEndClock clock;
     private final Executor afterOthers;
     private final Map<String, Member> byTenant = new HashMap<>();
     private final Leftovers leftovers = new Leftovers();
     private final ReplyMemory commonReplies;
-    private final SideQueue commonBackground = new SideQueue(threads);
-    private final SideQueue commonInspector = new SideQueue(threads);
+    private final SideQueue commonBackground;
+    private final SideQueue commonInspector;
 
     /** @param afterOthers runs a task on the loop, and lets it look at its sockets between long ones */
-    public Shares(long memoryBytes, HugeRequests huge, Executor loop, Executor afterOthers) {
+    public Shares(
+            long memoryBytes,
+            HugeRequests huge,
+            Executor loop,
+            Executor afterOthers,
+            Executor sideThreads,
+            FrontEndClock clock) {
         this.afterOthers = afterOthers;
+        this.threads = sideThreads;
+        this.clock = clock;
         messages = new MemoryPool(memoryBytes, loop, huge);
         questions = new MemoryPool(memoryBytes / 2, loop, huge);
         replies = new MemoryPool(memoryBytes, loop, huge);
         commonReplies = new ReplyMemory(replies, false);
-        threads.allowCoreThreadTimeOut(true);
+        commonBackground = new SideQueue(threads, clock);
+        commonInspector = new SideQueue(threads, clock);
     }
 
     /** For a new connection, which must {@link #leave} in the end. */
@@ -76,8 +73,8 @@ public final class Shares {
                 new RequestMemory(messages, tenant),
                 new RequestMemory(questions, tenant),
                 new ReplyMemory(replies, true),
-                new SideQueue(threads),
-                new SideQueue(threads),
+                new SideQueue(threads, clock),
+                new SideQueue(threads, clock),
                 new LoopTime(afterOthers),
                 new LoopTime(afterOthers)));
     }
@@ -112,9 +109,5 @@ public final class Shares {
 
     public long waitingRequests() {
         return messages.waiters.get() + questions.waiters.get();
-    }
-
-    public void stop() {
-        threads.shutdownNow();
     }
 }

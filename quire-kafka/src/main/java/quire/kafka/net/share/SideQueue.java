@@ -2,11 +2,11 @@ package quire.kafka.net.share;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.FrontEndClock;
 
 /**
  * One caller's long tasks. They run in order on the threads beside an event loop, and so take one thread at most. The
@@ -18,10 +18,12 @@ public final class SideQueue implements Executor {
     private record Task(Runnable work, BooleanSupplier mustWait) {}
 
     private final Executor threads;
+    private final FrontEndClock clock;
     private final Queue<Task> tasks = new ArrayDeque<>(2);
     private volatile @Nullable Thread runner;
 
-    SideQueue(Executor threads) {
+    SideQueue(Executor threads, FrontEndClock clock) {
+        this.clock = clock;
         this.threads = threads;
     }
 
@@ -49,8 +51,7 @@ public final class SideQueue implements Executor {
     private void runNext() {
         Task next = first();
         if (next.mustWait.getAsBoolean()) {
-            CompletableFuture.delayedExecutor(RECHECK_MILLIS, TimeUnit.MILLISECONDS, threads)
-                    .execute(this::runNext);
+            clock.delayed(RECHECK_MILLIS, TimeUnit.MILLISECONDS, threads).execute(this::runNext);
             return;
         }
         runner = Thread.currentThread();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class CursorAllowanceTest {
     private static final int CURSORS = 90_000;
 
-    private final CursorAllowance allowance = new CursorAllowance(400L * CURSORS);
+    private final CursorAllowance allowance = new CursorAllowance(400L * CURSORS, System.nanoTime());
 
     @Test
     void aTenantKeepsHalfOfWhatTheOthersLeave() {

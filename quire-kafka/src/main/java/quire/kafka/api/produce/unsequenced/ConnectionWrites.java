@@ -23,7 +23,7 @@ final class ConnectionWrites implements UnsequencedWrites {
     private final NodeWrites node;
     private final PartitionLocator locator;
     private final BooleanSupplier overlaps;
-    private final RetryGate gate = new RetryGate(System::nanoTime);
+    private final RetryGate gate;
     private final ForwarderWaits waits;
     private final LongLinkedOpenHashSet gatedTopics = new LongLinkedOpenHashSet(0);
     private @Nullable RequestBacklog backlog;
@@ -33,6 +33,7 @@ final class ConnectionWrites implements UnsequencedWrites {
         this.node = node;
         this.locator = locator;
         this.overlaps = overlaps;
+        gate = new RetryGate(locator.clock()::nanos);
         waits = new ForwarderWaits(locator, node.arrivals, node.forwarded);
     }
 

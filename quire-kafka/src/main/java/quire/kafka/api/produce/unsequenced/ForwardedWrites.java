@@ -12,6 +12,7 @@ import quire.broker.AppendResult;
 import quire.broker.Broker;
 import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
+import quire.kafka.FrontEndClock;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
 import quire.model.WatchedFuture;
@@ -56,17 +57,20 @@ final class ForwardedWrites {
 
     private record Source(int node, long topic) {}
 
-    final WriteReceipts receipts = new WriteReceipts(System::nanoTime);
+    final WriteReceipts receipts;
 
     private final Broker broker;
+    private final FrontEndClock clock;
 
     /** The oldest first. */
     private final SequencedMap<Source, Long> heardNanos = new LinkedHashMap<>();
 
     private volatile boolean isAnyRecent;
 
-    ForwardedWrites(Broker broker) {
+    ForwardedWrites(Broker broker, FrontEndClock clock) {
         this.broker = broker;
+        this.clock = clock;
+        receipts = new WriteReceipts(clock::nanos);
     }
 
     /** @param sendsClientOn whether the asker will refuse those that have fingerprints, though they are stored */
@@ -85,7 +89,7 @@ final class ForwardedWrites {
         int from = question.int32();
         boolean sendsClientOn = question.bool();
         int timeoutMillis = question.int32();
-        var connection = new ProducerConnection(System.nanoTime(), () -> false);
+        var connection = new ProducerConnection(clock.nanos(), () -> false);
         connection.keepOrder();
         List<CompletableFuture<Long>> offsets = question.list(Write::read).stream()
                 .map(write -> deliver(
@@ -146,13 +150,12 @@ final class ForwardedWrites {
     }
 
     private synchronized void note(Source source) {
-        heardNanos.putLast(source, System.nanoTime());
+        heardNanos.putLast(source, clock.nanos());
         forgetOld();
     }
 
     private void forgetOld() {
-        while (!heardNanos.isEmpty()
-                && System.nanoTime() - heardNanos.firstEntry().getValue() > RECENT_NANOS) {
+        while (!heardNanos.isEmpty() && clock.nanos() - heardNanos.firstEntry().getValue() > RECENT_NANOS) {
             heardNanos.pollFirstEntry();
         }
         isAnyRecent = !heardNanos.isEmpty();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.FrontEndClock;
 import quire.kafka.cluster.PartitionLocator;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
@@ -41,20 +43,24 @@ final class ForwarderWaits {
     private record LastWrite(int leaderEpoch, long nanos) {}
 
     private final PartitionLocator locator;
+    private final FrontEndClock clock;
     private final RecentArrivals arrivals;
     private final ForwardedWrites forwarded;
 
     /** By partition, of those that other nodes may be forwarding. */
     private final SequencedMap<Long, LastWrite> lastWrites = new LinkedHashMap<>(0);
 
-    private long spellStartNanos = System.nanoTime() - SPELL_NANOS;
+    private long spellStartNanos;
     private long waitedNanos;
-    private long lastEndNanos = spellStartNanos;
+    private long lastEndNanos;
 
     ForwarderWaits(PartitionLocator locator, RecentArrivals arrivals, ForwardedWrites forwarded) {
         this.arrivals = arrivals;
         this.locator = locator;
         this.forwarded = forwarded;
+        clock = locator.clock();
+        spellStartNanos = clock.nanos() - SPELL_NANOS;
+        lastEndNanos = spellStartNanos;
     }
 
     /** Null if these writes needn't wait. It completes on the loop. */
@@ -67,7 +73,7 @@ final class ForwarderWaits {
                         .forEach(node -> sources.add(new Source(node, topic.number())));
             }
         }
-        return sources.isEmpty() ? null : await(Set.copyOf(sources), writes.getFirst(), loop);
+        return sources.isEmpty() ? null : await(new LinkedHashSet<>(sources), writes.getFirst(), loop);
     }
 
     /** Each partition gives them once in an epoch, also if this node is to forward the write in its turn. */
@@ -78,7 +84,7 @@ final class ForwarderWaits {
             return List.of();
         }
         var now = new LastWrite(
-                route.clientEpoch(locator.topology().journal(route.journal()).epoch()), System.nanoTime());
+                route.clientEpoch(locator.topology().journal(route.journal()).epoch()), clock.nanos());
         LastWrite last = lastWrites.putLast(route.partitionId(), now);
         if (lastWrites.size() > MAX_AWAITED_PARTITIONS) {
             lastWrites.pollFirstEntry();
@@ -90,7 +96,7 @@ final class ForwarderWaits {
     }
 
     private CompletableFuture<Void> await(Set<Source> sources, UnsequencedWrite first, Executor loop) {
-        long startNanos = System.nanoTime();
+        long startNanos = clock.nanos();
         if (startNanos - spellStartNanos >= SPELL_NANOS) {
             spellStartNanos = startNanos;
             waitedNanos = 0;
@@ -102,14 +108,13 @@ final class ForwarderWaits {
                 && startNanos - lastEndNanos > NAGLES_DELAY_NANOS
                 && isAnyForwarding;
         long patienceNanos = isAnyForwarding ? FORWARDERS_PATIENCE_NANOS : OLD_LEADERS_PATIENCE_NANOS;
-        return WatchedFuture.completedFuture(sources)
+        var answered = WatchedFuture.completedFuture(sources)
                 .thenComposeAsync(
-                        this::whenAnswered,
-                        CompletableFuture.delayedExecutor(mayHoldBytes ? NAGLES_DELAY_NANOS : 0, NANOSECONDS, loop))
-                .completeOnTimeout(null, patienceNanos - waitedNanos, NANOSECONDS)
+                        this::whenAnswered, clock.delayed(mayHoldBytes ? NAGLES_DELAY_NANOS : 0, NANOSECONDS, loop));
+        return clock.completeOnTimeout(answered, null, patienceNanos - waitedNanos, NANOSECONDS)
                 .thenRunAsync(
                         () -> {
-                            lastEndNanos = System.nanoTime();
+                            lastEndNanos = clock.nanos();
                             waitedNanos += lastEndNanos - startNanos;
                         },
                         loop);

@@ -1,12 +1,13 @@
 package quire.kafka.api.produce.unsequenced;
 
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import quire.kafka.FrontEndClock;
 import quire.kafka.net.RequestBacklog;
 import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
@@ -16,8 +17,14 @@ final class GatedWriters {
     /** Each is under {@link OldLeaders#ANY_TOPIC} too. */
     private final Map<Long, Set<RequestBacklog>> byTopic = new HashMap<>();
 
+    private final FrontEndClock clock;
+
+    GatedWriters(FrontEndClock clock) {
+        this.clock = clock;
+    }
+
     synchronized void add(long topic, RequestBacklog writer) {
-        byTopic.computeIfAbsent(topic, _ -> new HashSet<>()).add(writer);
+        byTopic.computeIfAbsent(topic, _ -> new LinkedHashSet<>()).add(writer);
     }
 
     synchronized void remove(long topic, RequestBacklog writer) {
@@ -29,11 +36,13 @@ final class GatedWriters {
     }
 
     CompletableFuture<byte[]> answer(ByteReader question) {
-        var answer = new WatchedFuture<byte[]>().orTimeout(OldLeaders.DEMOTED_MILLIS, TimeUnit.MILLISECONDS);
+        var answer = clock.orTimeout(new WatchedFuture<byte[]>(), OldLeaders.DEMOTED_MILLIS, TimeUnit.MILLISECONDS);
         // There may be too many to visit on the engine's thread.
-        var _ = WatchedFuture.supplyAsync(() -> of(question.int64()).stream()
-                        .map(writer -> writer.whenAnswered(answer::isDone))
-                        .toArray(CompletableFuture<?>[]::new))
+        var _ = WatchedFuture.supplyAsync(
+                        () -> of(question.int64()).stream()
+                                .map(writer -> writer.whenAnswered(answer::isDone))
+                                .toArray(CompletableFuture<?>[]::new),
+                        clock.spareThreads())
                 .thenCompose(WatchedFuture::allOf)
                 .thenRun(() -> answer.complete(new byte[0]));
         return answer;

@@ -6,12 +6,13 @@ import quire.kafka.cluster.PartitionLocator;
 /** What all of a node's connections share. Any thread may use it. */
 final class NodeWrites implements UnsequencedWrites.Factory {
     final RecentArrivals arrivals;
-    final GatedWriters gated = new GatedWriters();
+    final GatedWriters gated;
     final ForwardedWrites forwarded;
 
     NodeWrites(PartitionLocator locator) {
-        arrivals = new RecentArrivals(locator.broker(), locator::hasJustMoved);
-        forwarded = new ForwardedWrites(locator.broker());
+        gated = new GatedWriters(locator.clock());
+        arrivals = new RecentArrivals(locator.broker(), locator.clock(), locator::hasJustMoved);
+        forwarded = new ForwardedWrites(locator.broker(), locator.clock());
         locator.broker().answerWith(OldLeaders.KIND, gated::answer);
         locator.broker().answerWith(ForwardedWrites.KIND, forwarded::answer);
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import quire.broker.FrontEndPeers;
+import quire.kafka.FrontEndClock;
 import quire.model.WatchedFuture;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.Member;
@@ -34,15 +35,19 @@ final class OldLeaders implements FrontEndPeers.Listener {
     private static final int HEALTHY_MILLIS = 6000;
 
     /** A node declines until its metadata has caught up. */
-    private static final Executor SOON = CompletableFuture.delayedExecutor(30, MILLISECONDS);
+    private static final int RETRY_MILLIS = 30;
 
     private record Question(Member asked, long topic) {}
 
     private final FrontEndPeers broker;
+    private final FrontEndClock clock;
+    private final Executor soon;
     private final Map<Question, List<CompletableFuture<Void>>> waiting = new HashMap<>();
 
-    OldLeaders(FrontEndPeers broker) {
+    OldLeaders(FrontEndPeers broker, FrontEndClock clock) {
         this.broker = broker;
+        this.clock = clock;
+        soon = clock.delayed(RETRY_MILLIS, MILLISECONDS, clock.spareThreads());
     }
 
     /** Completes once the node has answered what the topic's writers had sent it by now, has stopped, or has taken too long. */
@@ -51,11 +56,11 @@ final class OldLeaders implements FrontEndPeers.Listener {
         if (node == broker.nodeId() || !(topology.node(node) instanceof NodeInfo old) || !old.isRunning()) {
             return WatchedFuture.completedFuture(null);
         }
-        var done = new WatchedFuture<Void>()
-                .completeOnTimeout(
-                        null,
-                        topology.conditionOf(node) == NodeCondition.HEALTHY ? HEALTHY_MILLIS : DEMOTED_MILLIS,
-                        MILLISECONDS);
+        var done = clock.completeOnTimeout(
+                new WatchedFuture<Void>(),
+                null,
+                topology.conditionOf(node) == NodeCondition.HEALTHY ? HEALTHY_MILLIS : DEMOTED_MILLIS,
+                MILLISECONDS);
         var question = new Question(old.member(), topic);
         if (join(question, done)) {
             ask(question);
@@ -85,7 +90,7 @@ final class OldLeaders implements FrontEndPeers.Listener {
             byte[] bytes = new ByteWriter().int32(KIND).int64(question.topic()).toArray();
             var _ = broker.askFrontEnd(question.asked().node(), bytes)
                     .thenAccept(answer -> answer.ifPresent(_ -> waiters.forEach(waiter -> waiter.complete(null))))
-                    .whenCompleteAsync((_, _) -> ask(question), SOON);
+                    .whenCompleteAsync((_, _) -> ask(question), soon);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.kafka.FrontEndClock;
 import quire.model.WatchedFuture;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
@@ -17,15 +18,15 @@ final class RecentArrivals {
     private final RecentTakeovers takeovers;
     private final OldLeaders oldLeaders;
 
-    RecentArrivals(Broker broker, LongPredicate hasJustMoved) {
+    RecentArrivals(Broker broker, FrontEndClock clock, LongPredicate hasJustMoved) {
         this.broker = broker;
         this.hasJustMoved = hasJustMoved;
-        this.oldLeaders = new OldLeaders(broker);
+        this.oldLeaders = new OldLeaders(broker, clock);
         this.takeovers = new RecentTakeovers(
                 broker.nodeId(),
                 this::topology,
                 node -> oldLeaders.whenAnswered(node, OldLeaders.ANY_TOPIC),
-                System::nanoTime);
+                clock::nanos);
         broker.listen(takeovers);
         broker.listen(oldLeaders);
     }

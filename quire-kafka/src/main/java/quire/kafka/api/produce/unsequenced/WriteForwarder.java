@@ -12,7 +12,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quire.broker.AppendResult;
@@ -21,6 +20,7 @@ import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
 import quire.kafka.api.produce.unsequenced.ForwardedWrites.Write;
+import quire.kafka.net.Loop;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
 import quire.model.WatchedFuture;
@@ -74,7 +74,7 @@ final class WriteForwarder {
     }
 
     private final Broker broker;
-    private final Executor loop;
+    private final Loop loop;
     private final WriteReceipts receipts;
     private final BooleanSupplier overlaps;
 
@@ -90,7 +90,7 @@ final class WriteForwarder {
     private boolean hasRoundFailed;
 
     /** @param overlaps whether the client has been seen to send without waiting for an answer */
-    WriteForwarder(Broker broker, Executor loop, WriteReceipts receipts, BooleanSupplier overlaps) {
+    WriteForwarder(Broker broker, Loop loop, WriteReceipts receipts, BooleanSupplier overlaps) {
         this.receipts = receipts;
         this.broker = broker;
         this.loop = loop;
@@ -184,7 +184,7 @@ final class WriteForwarder {
 
     private void beginRound() {
         if (!isAsking && isAnyDiverted) {
-            roundStartNanos = System.nanoTime();
+            roundStartNanos = loop.clock().nanos();
             askLeaders();
         }
     }
@@ -269,8 +269,8 @@ final class WriteForwarder {
     }
 
     private void onAnswers(boolean areAllSettled) {
-        if (!areAllSettled && !hasRoundFailed && System.nanoTime() - roundStartNanos < PATIENCE_NANOS) {
-            CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, loop).execute(this::askLeaders);
+        if (!areAllSettled && !hasRoundFailed && loop.clock().nanos() - roundStartNanos < PATIENCE_NANOS) {
+            loop.clock().delayed(RETRY_MILLIS, MILLISECONDS, loop).execute(this::askLeaders);
             return;
         }
         if (!areAllSettled || hasRoundFailed) {
