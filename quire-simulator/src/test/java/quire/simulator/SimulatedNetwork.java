@@ -52,6 +52,11 @@ public final class SimulatedNetwork {
             kept.remove().run();
         }
 
+        /** Delivers it, and still holds it. */
+        public void duplicateOldest() {
+            kept.getFirst().run();
+        }
+
         public void loseOldest() {
             kept.remove();
         }

@@ -1,8 +1,10 @@
 package quire.broker.link;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -21,6 +23,7 @@ import quire.spi.PeerCalls.Patience;
 public final class FrontEndCalls implements NodeService {
     private static final int SILENCE_MILLIS = 3000;
     private static final int ENQUIRY_MILLIS = 500;
+    private static final int REMEMBERED_QUESTIONS = 1024;
 
     private record Asked(int by, long id) {}
 
@@ -28,6 +31,9 @@ public final class FrontEndCalls implements NodeService {
 
     /** Other nodes' questions, until their answers have had time to leave. */
     private final Map<Asked, CompletableFuture<Void>> inHand = new HashMap<>();
+
+    /** The latest, so that one which arrives twice is taken once. It may carry writes. */
+    private final SequencedSet<Asked> heard = new LinkedHashSet<>();
 
     private final NodeMessenger messenger;
     private final LongSupplier metadataVersion;
@@ -110,6 +116,13 @@ public final class FrontEndCalls implements NodeService {
     }
 
     private void answer(int asker, Question question) {
+        var asked = new Asked(asker, question.id());
+        if (!heard.add(asked)) {
+            return;
+        }
+        if (heard.size() > REMEMBERED_QUESTIONS) {
+            heard.removeFirst();
+        }
         var in = new ByteReader(question.body());
         var frontEnd = question.body().length < Integer.BYTES ? null : answerers.get(in.int32());
         Answer declined = new Answer(question.id(), true, new byte[0]);
@@ -120,6 +133,6 @@ public final class FrontEndCalls implements NodeService {
         var sent = frontEnd.apply(in)
                 .handle((body, failure) -> failure == null ? new Answer(question.id(), false, body) : declined)
                 .thenAcceptAsync(answer -> messenger.send(asker, answer), engine);
-        inHand.put(new Asked(asker, question.id()), sent);
+        inHand.put(asked, sent);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quire.model.codec.ByteWriter;
@@ -23,6 +24,22 @@ class FrontEndCallTest extends OneJournalStory {
     @Test
     void anotherNodesFrontEndAnswers() {
         assertThat(ask().orElseThrow()).isEqualTo(QUESTION);
+    }
+
+    @Test
+    void aQuestionThatArrivesTwiceIsTakenOnce() {
+        var taken = new AtomicInteger();
+        b.broker().answerWith(KIND, _ -> completedFuture(new byte[taken.incrementAndGet()]));
+        var questions = cluster.network().hold(envelope -> envelope.message() instanceof FrontEndMessage.Question);
+        var answer = a.broker().askFrontEnd(b.id(), new ByteWriter().int32(KIND).toArray());
+        cluster.runUntil(() -> questions.size() == 1, ofSeconds(1));
+
+        questions.duplicateOldest();
+        assertThat(cluster.await(answer)).isPresent();
+        questions.deliver();
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(taken).hasValue(1);
     }
 
     @Test
