@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>quire-simulator</artifactId>
-  <description>Runs the production core over a simulated network, disk and clock.</description>
+  <description>Runs the production core and front end over a simulated network, disk and clock.</description>
 
   <dependencies>
     <dependency>
@@ -20,6 +20,12 @@
       <artifactId>quire-core</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.quire</groupId>
+      <artifactId>quire-kafka</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.model.Outcome;
@@ -66,6 +67,9 @@ public final class Attempt {
     /** Its first message's. It is left out where a client would change it, since the checksum here doesn't cover it. */
     long baseTimestamp;
 
+    /** Whether it goes through a front end, which takes only {@link KafkaBatches}. */
+    boolean isOverTheWire;
+
     boolean committed;
 
     @Nullable
@@ -85,6 +89,9 @@ public final class Attempt {
 
     /** A header as {@link BatchBytes} draws it, the attempt's number and the text. Its checksum is of the text alone, so retries are copies. */
     byte[] toBatch() {
+        if (isOverTheWire) {
+            return KafkaBatches.of(this);
+        }
         byte[] text = content.text().getBytes(StandardCharsets.UTF_8);
         return ByteBuffer.allocate(TEXT_AT + text.length)
                 .putInt(8, TEXT_AT + text.length - 12)
@@ -104,13 +111,15 @@ public final class Attempt {
     }
 
     static int numberIn(byte[] batch) {
-        return ByteBuffer.wrap(batch).getInt(BatchBytes.HEADER_BYTES);
+        return KafkaBatches.numberAndTextIn(batch).getInt();
     }
 
     static String textIn(byte[] batch) {
-        return new BatchBytes(batch).isMarker()
-                ? ""
-                : new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
+        if (new BatchBytes(batch).isMarker()) {
+            return "";
+        }
+        ByteBuffer both = KafkaBatches.numberAndTextIn(batch);
+        return Utils.utf8(both, Integer.BYTES, both.remaining() - Integer.BYTES);
     }
 
     public String text() {

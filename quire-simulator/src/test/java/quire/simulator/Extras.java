@@ -7,16 +7,29 @@ package quire.simulator;
  * @param allFeatures moves, a bucket with backups, compaction, queues, transactions and reads from followers, all at once
  * @param lastRelease whether the cluster starts at the last release's cluster version
  * @param earlyLoss whether a journal loses acknowledged messages before the usual faults begin
+ * @param frontEnd whether the nodes have front ends, and clients that send them Kafka's bytes. Seeds from {@link #FIRST_FRONT_END_SEED} on do.
  */
 record Extras(
-        boolean checksAfterLosses, boolean allFeatures, boolean largeMessages, boolean lastRelease, boolean earlyLoss) {
+        boolean checksAfterLosses,
+        boolean allFeatures,
+        boolean largeMessages,
+        boolean lastRelease,
+        boolean earlyLoss,
+        boolean frontEnd) {
     static final long FIRST_SEED = 10_000_001;
-    static final Extras NONE = new Extras(false, false, false, false, false);
+    static final long FIRST_FRONT_END_SEED = 20_000_001;
+    static final Extras NONE = new Extras(false, false, false, false, false, false);
 
     static Extras of(long seed) {
         var dice = new RandomStream(seed, "extras");
         return seed < FIRST_SEED
                 ? NONE
-                : new Extras(true, dice.chance(0.3), dice.chance(0.1), dice.chance(0.3), dice.chance(0.25));
+                : new Extras(
+                        true,
+                        dice.chance(0.3),
+                        dice.chance(0.1),
+                        dice.chance(0.3),
+                        dice.chance(0.25),
+                        seed >= FIRST_FRONT_END_SEED);
     }
 }

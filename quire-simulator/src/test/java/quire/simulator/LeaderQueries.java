@@ -177,7 +177,7 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         return both;
     }
 
-    private static List<byte[]> split(ByteBuffer buffer) {
+    static List<byte[]> split(ByteBuffer buffer) {
         List<byte[]> batches = new ArrayList<>();
         while (buffer.hasRemaining()) {
             batches.add(new byte[12 + buffer.getInt(buffer.position() + 8)]);

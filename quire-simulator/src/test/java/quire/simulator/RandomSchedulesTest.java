@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RandomSchedulesTest {
     private static final int WITH_EXTRAS = 60;
     private static final int SEARCHED_FOR_ALL_FEATURES = 600;
+    private static final int WITH_FRONT_ENDS = 200;
 
     @Test
     @Tag("cores:8")
@@ -52,9 +54,21 @@ class RandomSchedulesTest {
     }
 
     @Test
+    @Tag("cores:8")
+    void schedulesWithFrontEndsKeepEveryPromise() {
+        int threads = Runtime.getRuntime().availableProcessors();
+        long first = Extras.FIRST_FRONT_END_SEED;
+
+        Campaign.Result result = Campaign.run(first, first + WITH_FRONT_ENDS - 1, threads, false);
+
+        assertThat(result.failures().values()).isEmpty();
+        assertThat(result.reached().keySet()).containsAll(Situation.ofFrontEnds());
+    }
+
+    @Test
     void aSeedGivesTheSameHistoryEveryTimeTracedOrNot() {
         Set<Long> digests = new HashSet<>();
-        for (long seed = 1; seed <= 30; seed++) {
+        for (long seed : firstSeeds(30, 5)) {
             long digest = Schedule.run(seed, null).digest();
 
             assertThat(Schedule.run(seed, _ -> {}).digest()).as("seed %d", seed).isEqualTo(digest);
@@ -66,7 +80,7 @@ class RandomSchedulesTest {
     @Test
     void anotherProcessReplaysTheSameHistory() throws IOException {
         String java = System.getProperty("java.home") + "/bin/java";
-        for (long seed = 1; seed <= 4; seed++) {
+        for (long seed : firstSeeds(4, 2)) {
             Process replay = new ProcessBuilder(
                             java,
                             "-cp",
@@ -80,5 +94,11 @@ class RandomSchedulesTest {
             assertThat(replay.inputReader().readAllLines().getLast())
                     .contains("%016x".formatted(Schedule.run(seed, null).digest()));
         }
+    }
+
+    private static long[] firstSeeds(int usual, int withFrontEnds) {
+        long first = Extras.FIRST_FRONT_END_SEED;
+        return LongStream.concat(LongStream.rangeClosed(1, usual), LongStream.range(first, first + withFrontEnds))
+                .toArray();
     }
 }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.broker.Broker;
@@ -25,6 +26,7 @@ import quire.broker.ReadableJournal;
 import quire.broker.Resends;
 import quire.broker.RetryContext;
 import quire.feature.moves.protocol.MoveMessage;
+import quire.kafka.cluster.TopicIds;
 import quire.model.OffsetGaps;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
@@ -70,6 +72,16 @@ public final class SimulatedPartition {
 
     public long id() {
         return id;
+    }
+
+    int index() {
+        return index;
+    }
+
+    /** A reply gives a topic's name or its id. */
+    boolean isOf(String topicName, Uuid topicId) {
+        return lastKnownTopic.name().equals(topicName)
+                || TopicIds.of(lastKnownTopic).equals(topicId);
     }
 
     /** As the controller has it now, or last had it. The move that led there may not have finished. */
@@ -328,6 +340,13 @@ public final class SimulatedPartition {
         attempts.getLast().result = AppendResult.refused(Outcome.TIMED_OUT);
         attempts.getLast().answeredAt = world.now();
         return attempts.getLast();
+    }
+
+    /** For a client to send to that node's front end. It tells the {@link Invariants} how that ends. */
+    Attempt attemptOverTheWire(SimulatedNode node, Attempt.Content content) {
+        Attempt attempt = attempt(node, content, false);
+        attempt.isOverTheWire = true;
+        return attempt;
     }
 
     /** For a node to append by itself. */

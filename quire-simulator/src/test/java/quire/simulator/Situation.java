@@ -77,11 +77,20 @@ enum Situation {
     LARGEST_BATCH_ACKNOWLEDGED,
     WRITE_AFTER_A_LOSS_READ_BACK,
     OLD_VERSION_TO_THE_END,
-    OLD_VERSION_LEFT_IN_MID_RUN;
+    OLD_VERSION_LEFT_IN_MID_RUN,
+
+    RETRY_ACKNOWLEDGED_BY_ANOTHER_FRONT_END,
+    CLIENT_SENT_AWAY,
+    REPLY_WAITS_FOR_ITS_READER,
+    FETCH_SESSION_CONTINUED;
 
     /** Those that need no {@link Extras}. */
     static EnumSet<Situation> usual() {
-        return EnumSet.complementOf(ofExtras());
+        return EnumSet.complementOf(EnumSet.range(ALL_FEATURES_AT_ONCE, FETCH_SESSION_CONTINUED));
+    }
+
+    static EnumSet<Situation> ofFrontEnds() {
+        return EnumSet.range(RETRY_ACKNOWLEDGED_BY_ANOTHER_FRONT_END, FETCH_SESSION_CONTINUED);
     }
 
     static EnumSet<Situation> ofExtras() {

@@ -23,7 +23,8 @@ interface Workload {
                 new AccessWorkload(cluster),
                 new QueueWorkload(cluster),
                 new TransactionWorkload(cluster),
-                new CompactionWorkload(cluster));
+                new CompactionWorkload(cluster),
+                new FrontEndWorkload(cluster));
     }
 
     /** The first topics exist, and no fault has struck yet. */
