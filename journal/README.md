@@ -145,6 +145,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [schedules-with-extras](decisions/schedules-with-extras.md): seeds from 10,000,001 on have large messages, all features at once, version 1, and checks after a loss
 - [tests-side-by-side](decisions/tests-side-by-side.md): why bin/test has a runner of its own, and what a job is given
 - [the-benchmark-behaves-as-javas-client](decisions/the-benchmark-behaves-as-javas-client.md): so that its batches take the path that most tenants' do; BoringSSL makes it 7% cheaper
+- [the-simulator-runs-the-front-end](decisions/the-simulator-runs-the-front-end.md): Produce and Fetch meet a real engine in simulated time
 - [what-no-node-can-fix](decisions/what-no-node-can-fix.md): the known issues that stay, each with the two histories that a node can't tell apart, or the promise that a fix would break
 
 ### The controller
@@ -263,7 +264,6 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [simulator-findings](experiments/simulator-findings.md): those that the simulator found
 - [stalls-with-two-replicas-or-little-cpu](experiments/stalls-with-two-replicas-or-little-cpu.md): two old reports of long stalls, made again on one machine
 - [tests-that-changed](experiments/tests-that-changed.md): which tests the fixes made looser, which had to be, and what was restored
-- [the-front-end-in-the-simulator](experiments/the-front-end-in-the-simulator.md): four commits, kept as a patch, that run the real Produce and Fetch under simulated faults
 - [the-numbered-promises](experiments/the-numbered-promises.md): the numbered list (P1, P2, …) that the recorded checks cite
 - [the-promises-checked-again](experiments/the-promises-checked-again.md): which held after the fixes, which broke, and which nobody checked
 - [the-promises-checked-as-a-service](experiments/the-promises-checked-as-a-service.md): recorded runs under faults, each promise's verdict, and what nobody checked
@@ -467,6 +467,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-producer-that-returns-to-many-partitions](bugs/producers/a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate
 - [a-refusal-makes-librdkafka-repeat-others](bugs/producers/a-refusal-makes-librdkafka-repeat-others.md): open: it sends unanswered batches again under a new epoch, and no node can safely tell
 - [a-renamed-librdkafka](bugs/producers/a-renamed-librdkafka.md): it is now told by its versions too, and one class reads clients' names
+- [a-repeated-question-stores-a-write-twice](bugs/producers/a-repeated-question-stores-a-write-twice.md): a node now remembers the last 1,024 questions of other front ends
 - [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): the connection was closed, so its producer retried until it timed out; a node now takes 100 MiB, one such request at a time
 - [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): backups have producers' rows, and a retry whose row is missing is refused
 - [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
