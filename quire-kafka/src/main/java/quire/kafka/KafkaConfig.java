@@ -1,10 +1,6 @@
 package quire.kafka;
 
 import java.time.Duration;
-import java.util.function.Consumer;
-import quire.pacing.Cadence;
-import quire.pacing.ClientLoop;
-import quire.pacing.EngineLoop;
 
 /** The front end's settings. */
 public record KafkaConfig(
@@ -14,17 +10,11 @@ public record KafkaConfig(
         this(bindHost, port, loops, newTopics, limits, FrontDoor.NONE);
     }
 
-    /** @param onCreated is given each loop */
-    public record Loops(int count, Cadence cadence, Consumer<ClientLoop> onCreated) {
-        /** @param wanted 0 to go by the machine's cores */
-        public static Loops of(int wanted, Cadence cadence, EngineLoop engine) {
-            int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-            return new Loops(wanted > 0 ? wanted : byCores, cadence, engine::adopt);
-        }
-
-        /** It keeps to its own thread, and never rests. */
+    /** @param busyTurn see {@link quire.pacing.PacedLoop} */
+    public record Loops(int count, Duration busyTurn) {
+        /** It never rests. */
         public static Loops single() {
-            return new Loops(1, new Cadence(), _ -> {});
+            return new Loops(1, Duration.ZERO);
         }
     }
 

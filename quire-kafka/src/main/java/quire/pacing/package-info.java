@@ -1,6 +1,6 @@
 /**
- * Trades a little latency for fewer thread wake-ups, but only while the machine is short of CPU.
+ * The event loop that the front end and the engine both run on, and what the kernel knows about their sockets.
  *
- * <p>Depends on nothing else in Quire. The front end's event loops and the engine's both run on it.
+ * <p>Depends on nothing else in Quire.
  */
 package quire.pacing;

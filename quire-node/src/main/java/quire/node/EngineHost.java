@@ -39,8 +39,7 @@ import quire.node.disk.ClusterVersionFile;
 import quire.node.disk.FolderOrigin;
 import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
-import quire.pacing.Cadence;
-import quire.pacing.EngineLoop;
+import quire.pacing.PacedLoop;
 import quire.peer.PeerLinks;
 import quire.security.Tls;
 import quire.spi.BucketHost;
@@ -75,8 +74,8 @@ final class EngineHost implements Host {
     private final NodeConfig config;
     private final Member self;
     private final FatalErrorHandler fatalErrors;
-    private final Cadence cadence = new Cadence();
-    private final EngineLoop loop = new EngineLoop("engine", cadence);
+    private final ThreadPlan plan;
+    private final PacedLoop loop;
     private final CatalogFile catalogFile;
     private final CatalogFile amendmentsFile;
     private final MetadataPositionFile positionFile;
@@ -104,6 +103,8 @@ final class EngineHost implements Host {
     EngineHost(NodeConfig config, @Nullable Tls tls, FatalErrorHandler fatalErrors) throws IOException {
         this.config = config;
         this.fatalErrors = fatalErrors;
+        this.plan = ThreadPlan.of(config.settings());
+        this.loop = new PacedLoop("engine", plan.busyTurn());
         this.catalogFile = new CatalogFile(config.data(), "catalog");
         this.amendmentsFile = new CatalogFile(config.data(), "amendments");
         this.engineThread = fatalErrors.guard(loop);
@@ -117,7 +118,7 @@ final class EngineHost implements Host {
         long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
         this.bucketHost = NodeBucket.open(config, heapBytes, () -> threads("tier", TIER_THREADS));
         var random = new SecureRandom();
-        var storeThreads = new StoreThreads(engineThread, loop.inStep(threads("flusher", 1)), threads("storage", 1));
+        var storeThreads = new StoreThreads(engineThread, threads("flusher", 1), threads("storage", 1));
         this.store = LogStore.open(
                 FileDisk.at(config.data().resolve("store")),
                 StoreConfig.sizedFor(config.id(), heapBytes)
@@ -202,14 +203,12 @@ final class EngineHost implements Host {
             isPreparedForBacklogs = true;
             FileDisk.prepareForBacklogs();
         }
-        if (cadence.isInRounds()) {
-            hints.giveToNewThreads();
-        }
+        hints.review(stats.logBytes());
         idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
     }
 
     KafkaConfig.Loops clientLoops() {
-        return KafkaConfig.Loops.of(config.settings().get(Settings.CLIENT_THREADS), cadence, loop);
+        return new KafkaConfig.Loops(plan.clientLoops(), plan.busyTurn());
     }
 
     void limitCatchUp(long bytesPerSecond) {

@@ -30,6 +30,7 @@ final class SchedulerHints {
     private static final Pattern BACKGROUND =
             Pattern.compile("storage-|maintenance-|cleaner-|C[12] CompilerThr|G1 Refine|G1 Conc");
     private static final long URGENT_SLICE_NANOS = 300_000;
+    private static final long BUSY_BYTES_PER_SECOND = 256 << 10;
 
     private static final String THREADS = "/proc/self/task";
 
@@ -54,6 +55,15 @@ final class SchedulerHints {
     }
 
     private Set<String> knownIds = Set.of();
+    private long lastLogBytes = Long.MAX_VALUE;
+
+    /** Once a second. */
+    void review(long logBytes) {
+        if (logBytes - lastLogBytes >= BUSY_BYTES_PER_SECOND) {
+            giveToNewThreads();
+        }
+        lastLogBytes = logBytes;
+    }
 
     /** For the threads that have started since the last call. It goes by their names, since some are the JVM's own. */
     void giveToNewThreads() {

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /**
  * The loop that has the hot journals' connections, once they have been greeted. Their system calls, TLS and decoding are a
- * third of a busy engine's work, and this loop can have a thread of its own.
+ * third of a busy engine's work.
  */
 final class HotLoop {
     /** A connection is read no further until the engine has had this much. */

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.model.Message;
 import quire.model.Network;
@@ -24,7 +23,7 @@ import quire.model.metadata.Controllers;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
-import quire.pacing.EngineLoop;
+import quire.pacing.PacedLoop;
 import quire.peer.shaping.Shaper;
 import quire.protocol.LinkMessage;
 import quire.protocol.MessageCodec;
@@ -93,7 +92,7 @@ public final class PeerLinks implements Network {
         default void keptOutBy(int node) {}
     }
 
-    private final EngineLoop loop;
+    private final PacedLoop loop;
     private final HotLoop hotLoop;
     private final Member self;
     private final Map<Integer, Address> seeds;
@@ -109,7 +108,6 @@ public final class PeerLinks implements Network {
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
     private final IntSet fullLinks = new IntOpenHashSet();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
-    private final ArrayDeque<Link> gathering = new ArrayDeque<>();
     /** The connections of processes that have a running node's id, kept only to tell them so. */
     private final Map<Member, Channel> duplicates = new HashMap<>();
 
@@ -117,7 +115,7 @@ public final class PeerLinks implements Network {
 
     /** @param seeds the nodes whose addresses are known before any metadata is */
     public PeerLinks(
-            EngineLoop loop,
+            PacedLoop loop,
             Member self,
             Address address,
             String bindHost,
@@ -125,7 +123,7 @@ public final class PeerLinks implements Network {
             Map<Integer, Address> seeds,
             Receiver receiver) {
         this.loop = loop;
-        this.hotLoop = new HotLoop(loop.newLoopForPeers("hot-links"), loop);
+        this.hotLoop = new HotLoop(loop.newHelper("hot-links"), loop);
         this.self = self;
         this.seeds = Map.copyOf(seeds);
 
@@ -257,22 +255,14 @@ public final class PeerLinks implements Network {
 
     /** All that one turn sends to a node goes in one write. */
     void flushSoon(Link link) {
-        long delayNanos = link.lane == Message.Lane.HOT ? loop.hotDelayNanos() : 0;
-        if (delayNanos == 0) {
-            if (unflushed.isEmpty()) {
-                loop.execute(() -> flush(unflushed));
-            }
-            unflushed.add(link);
-        } else {
-            if (gathering.isEmpty()) {
-                loop.schedule(() -> flush(gathering), delayNanos, TimeUnit.NANOSECONDS);
-            }
-            gathering.add(link);
+        if (unflushed.isEmpty()) {
+            loop.execute(this::flush);
         }
+        unflushed.add(link);
     }
 
-    private static void flush(ArrayDeque<Link> due) {
-        for (Link link = due.poll(); link != null; link = due.poll()) {
+    private void flush() {
+        for (Link link = unflushed.poll(); link != null; link = unflushed.poll()) {
             link.flush();
         }
     }

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 import quire.model.Message;
 import quire.model.metadata.Address;
 import quire.model.metadata.Member;
-import quire.pacing.Cadence;
-import quire.pacing.EngineLoop;
+import java.time.Duration;
+import quire.pacing.PacedLoop;
 import quire.protocol.ControlMessage;
 
 /** The links of a node whose disk has joined no cluster, beside two clusters whose nodes have the same ids. */
@@ -134,7 +134,7 @@ class BlankNodeTest {
     private final class Peer implements PeerLinks.Receiver {
         final Set<Member> heard = ConcurrentHashMap.newKeySet();
         final Set<Long> calledBy = ConcurrentHashMap.newKeySet();
-        final EngineLoop loop = new EngineLoop("peer", new Cadence());
+        final PacedLoop loop = new PacedLoop("peer", Duration.ZERO);
         final Member self;
         final PeerLinks links;
         volatile long votersClusterId;

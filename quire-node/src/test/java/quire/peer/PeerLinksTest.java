@@ -45,8 +45,8 @@ import quire.model.metadata.Member;
 import quire.model.metadata.MetadataPosition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
-import quire.pacing.Cadence;
-import quire.pacing.EngineLoop;
+import java.time.Duration;
+import quire.pacing.PacedLoop;
 import quire.protocol.ControlMessage;
 import quire.protocol.MessageCodec;
 import quire.protocol.ReplicationMessage;
@@ -385,7 +385,7 @@ class PeerLinksTest {
 
     private final class Peer implements PeerLinks.Receiver {
         final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-        private final EngineLoop loop = new EngineLoop("peer", new Cadence());
+        private final PacedLoop loop = new PacedLoop("peer", Duration.ZERO);
         private final long clusterId;
         private final PeerLinks links;
 

@@ -33,7 +33,7 @@ import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.kafka.ThreadProgress;
 import quire.model.WatchedFuture;
-import quire.pacing.ClientLoop;
+import quire.pacing.PacedLoop;
 import quire.pacing.SocketCancellation;
 import quire.pacing.Transport;
 import quire.security.Tls;
@@ -73,9 +73,7 @@ public final class ClientPort {
                         Transport.BEST.io()) {
                     @Override
                     protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {
-                        var loop = new ClientLoop(this, threads, config.loops().cadence());
-                        config.loops().onCreated().accept(loop);
-                        return loop;
+                        return new PacedLoop(this, threads, config.loops().busyTurn());
                     }
                 };
         allocator = new PooledByteBufAllocator(

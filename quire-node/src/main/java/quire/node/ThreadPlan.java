@@ -1,0 +1,31 @@
+package quire.node;
+
+import java.time.Duration;
+import quire.node.config.Settings;
+
+/**
+ * How many event loops a node has, and whether they rest. It is chosen once, from the node's cores:
+ * journal/decisions/a-thread-for-every-loop.md.
+ */
+record ThreadPlan(int clientLoops, Duration busyTurn) {
+    /** With no more, the node's threads wait for cores anyway, and a rest gives those to threads that have work. */
+    private static final int SCARCE_CORES = 2;
+
+    private static final int SCARCE_TURN_MICROS = 2000;
+
+    /** The launcher knows a node's share of a machine that it has to share. */
+    static ThreadPlan of(Settings settings) {
+        int seen = Runtime.getRuntime().availableProcessors();
+        return of(settings, seen, Math.min(seen, Integer.getInteger("quire.cores", seen)));
+    }
+
+    static ThreadPlan of(Settings settings, int seenCores, int ownCores) {
+        int clientLoops = settings.get(Settings.CLIENT_THREADS);
+        int turnMicros = settings.get(Settings.BUSY_TURN_US);
+        if (turnMicros < 0) {
+            turnMicros = ownCores <= SCARCE_CORES ? SCARCE_TURN_MICROS : 0;
+        }
+        return new ThreadPlan(
+                clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4), Duration.ofNanos(1000L * turnMicros));
+    }
+}
