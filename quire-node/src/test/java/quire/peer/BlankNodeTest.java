@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import quire.model.Message;
 import quire.model.metadata.Address;
 import quire.model.metadata.Member;
-import java.time.Duration;
 import quire.pacing.PacedLoop;
 import quire.protocol.ControlMessage;
 
