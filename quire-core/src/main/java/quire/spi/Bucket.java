@@ -24,7 +24,18 @@ public interface Bucket extends ByteRanges {
         public static final HiddenPage NONE = new HiddenPage(List.of(), "");
     }
 
-    /** One that fails may still take effect, even later. So it may be repeated only with the same bytes. */
+    /** Up to so many bytes, in a buffer that it takes, and that the caller gives back. A call that fails leaves none taken. */
+    CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers);
+
+    @Override
+    default CompletableFuture<ByteBuffer> get(String key, long position, int length) {
+        return get(key, position, length, Buffers.HEAP);
+    }
+
+    /**
+     * One that fails may still take effect, even later. So it may be repeated only with the same bytes. Whether it fails or not, it
+     * completes only once nothing reads the parts any more.
+     */
     CompletableFuture<Void> put(String key, List<ByteBuffer> parts);
 
     /** The first keys after {@code after} that start so, in order, or none at the end. Recent changes may not show. */

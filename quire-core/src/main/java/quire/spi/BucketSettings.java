@@ -5,7 +5,7 @@ package quire.spi;
  * @param uploadMillis how long a message may wait for its upload
  * @param objectBytes how much must be waiting in a journal for an upload to begin sooner
  * @param blockBytes the most that is checked and read as one, but for a larger batch
- * @param memoryBytes the most that a node's downloads and their caches take
+ * @param memoryBytes the most that a node's downloads and their caches take. Its uploads take up to twice that, off the heap.
  * @param backupMillis how long a backup is kept once there is a later one; 0 if none are made
  */
 public record BucketSettings(
@@ -13,6 +13,16 @@ public record BucketSettings(
     /** Without backups. */
     public BucketSettings(long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes) {
         this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, 0);
+    }
+
+    /** The most that an upload holds: with some slack, so that what has come since it fell due isn't left over for a tiny object. */
+    public int largestObjectBytes() {
+        return objectBytes + objectBytes / 4;
+    }
+
+    /** How many objects a node fills and uploads at once. At S3's latency, each carries about 80 MB/s. */
+    public int uploadsAtOnce() {
+        return Math.clamp(2 * memoryBytes / largestObjectBytes(), 4, 16);
     }
 
     /** A topic that keeps its messages no longer has none to evict, and none older than a restore may lose. */

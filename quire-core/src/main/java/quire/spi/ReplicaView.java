@@ -1,5 +1,7 @@
 package quire.spi;
 
+import quire.model.entry.BatchView;
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,22 @@ public interface ReplicaView {
 
     /** Whole committed batches, from the one that holds the first offset. Blocks on the disk. */
     List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException;
+
+    /** What one {@link #read} asks for. */
+    record Wanted(OffsetRange range, int maxBytes) {}
+
+    interface Visitor {
+        /** @param batch lasts until this returns */
+        void visit(int indexOfWanted, BatchView batch);
+    }
+
+    /**
+     * Several {@link #read}s in their order, without copies on the heap. The disk hears of all before the first, so it can work on
+     * many at once. Each ends early at a batch that can't be read, which the store reports if it is damaged. Blocks on the disk.
+     *
+     * @param scratch what it reads into, as far as the batches fit
+     */
+    void scan(List<Wanted> wanted, ByteBuffer scratch, Visitor visitor);
 
     /**
      * The first batch that ends after {@code offset}, has a journal time of at least {@code timeMillis}, and ends after

@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import quire.spi.Buffers;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -137,7 +138,12 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
+    public CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers) {
+        return download(key, position, length)
+                .thenApply(bytes -> buffers.take(length).put(bytes).flip());
+    }
+
+    private CompletableFuture<ByteBuffer> download(String key, long position, int length) {
         // An empty range can't be written, and a server answers an invalid one with the whole object.
         String range = "bytes=" + position + "-" + (position + Math.max(length, 1) - 1);
         return call("read " + key, () -> {

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +20,8 @@ record BucketLink(Bucket bucket, Lane answers, LongSupplier nodeAheadMillis) imp
     }
 
     @Override
-    public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
-        return deliver(bucket.get(key, position, length));
+    public CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers) {
+        return deliver(bucket.get(key, position, length, buffers));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package quire.storage.log;
 
+import quire.model.entry.BatchView;
+import java.util.function.Consumer;
+import java.util.Comparator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -33,56 +36,117 @@ public final class RecordReader {
     public List<@Nullable LogRecord> read(List<IndexEntry> entries) throws IOException {
         List<@Nullable LogRecord> records = new ArrayList<>(entries.size());
         while (records.size() < entries.size()) {
-            int from = records.size();
-            long address = entries.get(from).address();
-            int length = entries.get(from).recordBytes();
-            int to = from + 1;
-            while (to < entries.size() && entries.get(to).address() == address + length && length < MAX_READ_BYTES) {
-                length += entries.get(to++).recordBytes();
-            }
-            DataFile file = files.holding(address);
-            ByteBuffer bytes = file == null ? ByteBuffer.allocate(0) : fetch(file, address, length);
-            for (IndexEntry entry : entries.subList(from, to)) {
-                int index = (int) (entry.address() - address);
-                LogRecord record = file == null || index + entry.recordBytes() > bytes.limit()
-                        ? null
-                        : LogRecord.verified(file, entry.address(), bytes.slice(index, entry.recordBytes()));
-                if (record == null && file != null) {
-                    file.markDamaged();
-                }
-                records.add(
-                        record != null
-                                        && record.holdsBatch()
-                                        && record.indexEntry().equals(entry)
-                                ? record
-                                : null);
-            }
+            List<IndexEntry> stretch = stretchAt(entries, records.size(), MAX_READ_BYTES);
+            read(stretch, ByteBuffer.allocate(bytesOf(stretch)), !wantsNeighbours, records);
         }
         return records;
     }
 
-    private ByteBuffer fetch(DataFile file, long address, int length) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(length);
+    /** Tells the disk of these records in the order of their addresses, so that it fetches them side by side. */
+    public void announce(List<IndexEntry> entries) {
+        List<IndexEntry> sorted = entries.stream()
+                .sorted(Comparator.comparingLong(IndexEntry::address))
+                .toList();
+        for (int from = 0; from < sorted.size(); ) {
+            List<IndexEntry> stretch = stretchAt(sorted, from, MAX_READ_BYTES);
+            from += stretch.size();
+            long address = stretch.getFirst().address();
+            if (files.holding(address) instanceof DataFile file
+                    && (file.isSorted() || address < cache.oldestAddress())) {
+                try {
+                    disk.expectRead(file.name(), address - file.address(), bytesOf(stretch));
+                } catch (IOException _) {
+                    // It is only advice. The read will meet the same trouble.
+                }
+            }
+        }
+    }
+
+    /** Lends the entries' batches to the visitor, up to the first that {@link #read} wouldn't give. Returns how many. */
+    public int visitAnnounced(List<IndexEntry> entries, ByteBuffer scratch, Consumer<BatchView> visitor) {
+        int visited = 0;
+        List<@Nullable LogRecord> records = new ArrayList<>();
+        while (visited < entries.size()) {
+            List<IndexEntry> stretch = stretchAt(entries, visited, Math.min(MAX_READ_BYTES, scratch.limit()));
+            int length = bytesOf(stretch);
+            records.clear();
+            try {
+                read(stretch, length <= scratch.limit() ? scratch.slice(0, length) : ByteBuffer.allocate(length), false, records);
+            } catch (IOException unreadable) {
+                return visited;
+            }
+            for (LogRecord record : records) {
+                if (record == null) {
+                    return visited;
+                }
+                IndexEntry entry = entries.get(visited++);
+                visitor.accept(new BatchView(
+                        entry.info(), record.bytes().slice(LogRecord.BATCH_HEADER_BYTES, entry.sizeBytes())));
+            }
+        }
+        return visited;
+    }
+
+    /** The entry at that index, and those that follow it on the disk as far as they fit. */
+    private static List<IndexEntry> stretchAt(List<IndexEntry> entries, int from, int maxBytes) {
+        long address = entries.get(from).address();
+        int length = entries.get(from).recordBytes();
+        int to = from + 1;
+        while (to < entries.size()
+                && entries.get(to).address() == address + length
+                && length + entries.get(to).recordBytes() <= maxBytes) {
+            length += entries.get(to++).recordBytes();
+        }
+        return entries.subList(from, to);
+    }
+
+    private static int bytesOf(List<IndexEntry> stretch) {
+        IndexEntry last = stretch.getLast();
+        return (int) (last.address() - stretch.getFirst().address()) + last.recordBytes();
+    }
+
+    private void read(List<IndexEntry> stretch, ByteBuffer bytes, boolean announces, List<@Nullable LogRecord> records)
+            throws IOException {
+        long address = stretch.getFirst().address();
+        DataFile file = files.holding(address);
+        if (file != null) {
+            fetch(file, address, bytes, announces);
+        }
+        for (IndexEntry entry : stretch) {
+            int index = (int) (entry.address() - address);
+            LogRecord record = file == null || index + entry.recordBytes() > bytes.limit()
+                    ? null
+                    : LogRecord.verified(file, entry.address(), bytes.slice(index, entry.recordBytes()));
+            if (record == null && file != null) {
+                file.markDamaged();
+            }
+            records.add(
+                    record != null && record.holdsBatch() && record.indexEntry().equals(entry) ? record : null);
+        }
+    }
+
+    /** Fills the buffer as far as it can, and flips it. */
+    private void fetch(DataFile file, long address, ByteBuffer bytes, boolean announces) throws IOException {
         while (bytes.hasRemaining()) {
             long at = address + bytes.position();
             if (!file.isSorted() && cache.copy(at, bytes.remaining(), bytes)) {
                 break;
             }
             // What has left the cache is flushed, but the rest of the stretch may not be.
-            long flushedBytes = file.isSorted() ? length : cache.oldestAddress() - at;
+            long flushedBytes = file.isSorted() ? bytes.remaining() : cache.oldestAddress() - at;
             int count = (int) Math.min(bytes.remaining(), flushedBytes);
-            if (!readFully(file, at, bytes.slice(bytes.position(), count), bytes)) {
+            if (!readFully(file, at, bytes.slice(bytes.position(), count), bytes, announces)) {
                 break;
             }
         }
-        return bytes.flip();
+        bytes.flip();
     }
 
     /** Fills a part of the whole, whose position it advances by what it could read. Returns whether that was all. */
-    private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole) throws IOException {
+    private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole, boolean announces) throws IOException {
         counters.readBytes.add(part.remaining());
         try {
-            if (!wantsNeighbours && part.hasRemaining()) {
+            if (announces && part.hasRemaining()) {
                 disk.expectRead(file.name(), address - file.address(), part.remaining());
             }
             disk.read(file.name(), address - file.address(), part);

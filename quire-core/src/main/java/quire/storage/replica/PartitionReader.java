@@ -95,20 +95,44 @@ public final class PartitionReader {
         return batches;
     }
 
-    private void readInto(List<CommittedBatch> batches, OffsetRange range, int maxBytes, OffsetRange retained)
+    RecordReader records() {
+        return records;
+    }
+
+    /** Where the batches of a {@link #read} lie just now. None if the index has a hole there, or can't be read. */
+    List<IndexEntry> locate(OffsetRange range, int maxBytes) {
+        OffsetRange retained = retained(range.partitionId());
+        long to = Math.min(range.to(), retained.to());
+        List<IndexEntry> entries = new ArrayList<>();
+        try {
+            if (range.from() >= retained.from() && range.from() < to) {
+                locateInto(entries, new OffsetRange(range.partitionId(), range.from(), to), maxBytes, retained);
+            }
+            return entries;
+        } catch (IOException forReadToJudge) {
+            return List.of();
+        }
+    }
+
+    private void locateInto(List<IndexEntry> entries, OffsetRange range, int maxBytes, OffsetRange retained)
             throws IOException {
         Walk walk = new Walk(retained, range.from());
+        for (long bytes = 0; walk.offset < range.to(); ) {
+            IndexEntry entry = walk.next();
+            bytes += entry.sizeBytes();
+            if (bytes > maxBytes && !entries.isEmpty()) {
+                break;
+            }
+            entries.add(entry);
+        }
+    }
+
+    private void readInto(List<CommittedBatch> batches, OffsetRange range, int maxBytes, OffsetRange retained)
+            throws IOException {
         List<IndexEntry> entries = new ArrayList<>();
         Missing hole = null;
         try {
-            for (long bytes = 0; walk.offset < range.to(); ) {
-                IndexEntry entry = walk.next();
-                bytes += entry.sizeBytes();
-                if (bytes > maxBytes && !entries.isEmpty()) {
-                    break;
-                }
-                entries.add(entry);
-            }
+            locateInto(entries, range, maxBytes, retained);
         } catch (Missing missing) {
             hole = missing;
         }

@@ -329,6 +329,11 @@ public final class StoredReplica implements Replica {
     }
 
     @Override
+    public void scan(List<Wanted> wanted, ByteBuffer scratch, Visitor visitor) {
+        BatchScan.run(reader, wanted, scratch, visitor);
+    }
+
+    @Override
     public @Nullable BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore)
             throws IOException {
         return reader.firstBatchAfter(partitionId, offset, timeMillis, bytesBefore);

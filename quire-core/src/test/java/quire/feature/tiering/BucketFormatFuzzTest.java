@@ -1,5 +1,9 @@
 package quire.feature.tiering;
 
+import quire.feature.tiering.object.Place;
+import quire.spi.ByteRanges;
+import java.util.concurrent.CompletableFuture;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -31,6 +35,8 @@ public class BucketFormatFuzzTest {
     private static final ObjectName NAME = SampleObject.name(1);
     private static final ObjectWriter.Written MESSAGES =
             SampleObject.of(1, 6, new SplittableRandom(2)).written();
+    private static final List<byte[]> MESSAGES_FRAMES = framesOf(MESSAGES.object());
+    private static final List<byte[]> MAP_FRAMES = framesOf(map());
 
     @Test
     void randomBlowsAreRefusedAsMalformedOrDoNoHarm() {
@@ -55,13 +61,16 @@ public class BucketFormatFuzzTest {
     }
 
     private static int refusals(byte[] blows) {
-        var map = new MapRunWriter(NAME, 2);
-        MESSAGES.extents().forEach(map::add);
-        return refusals(MESSAGES.object(), Envelope.Kind.MESSAGES, blows)
-                + refusals(map.finish(), Envelope.Kind.MAP_RUN, blows);
+        return refusals(MESSAGES_FRAMES, Envelope.Kind.MESSAGES, blows) + refusals(MAP_FRAMES, Envelope.Kind.MAP_RUN, blows);
     }
 
-    private static int refusals(Envelope.Sealed sound, Envelope.Kind kind, byte[] blows) {
+    private static Envelope.Sealed map() {
+        var map = new MapRunWriter(NAME, 2);
+        MESSAGES.extents().forEach(map::add);
+        return map.finish();
+    }
+
+    private static int refusals(List<byte[]> sound, Envelope.Kind kind, byte[] blows) {
         var bucket = new SimulatedBucket(new SplittableRandom(1), Runnable::run);
         Envelope.Sealed damaged = damage(sound, kind, ByteBuffer.wrap(blows));
         damaged.upload(bucket).join();
@@ -88,13 +97,23 @@ public class BucketFormatFuzzTest {
         }
     }
 
-    /** A sealed object's parts are each frame's contents and its checksum, with the header first and the footer last. */
-    private static Envelope.Sealed damage(Envelope.Sealed sound, Envelope.Kind kind, ByteBuffer blows) {
-        List<ByteBuffer> frames = new ArrayList<>();
-        for (int part = 2; part < sound.parts().size() - 2; part += 2) {
-            ByteBuffer contents = sound.parts().get(part).duplicate();
-            frames.add(ByteBuffer.allocate(contents.remaining()).put(contents).flip());
+    /** The contents of its frames, but for the header and the footer. Each ends where the checksum of all so far follows. */
+    private static List<byte[]> framesOf(Envelope.Sealed sound) {
+        var whole = ByteBuffer.allocate(sound.sizeBytes());
+        sound.parts().forEach(part -> whole.put(part.duplicate()));
+        ByteRanges ranges = (_, position, length) -> CompletableFuture.completedFuture(whole.slice((int) position, length));
+        List<byte[]> frames = new ArrayList<>();
+        for (int start = 0, end = Place.CHECKSUM_BYTES; end <= sound.sizeBytes(); end++) {
+            if (!new Place(NAME, start, end - start).readFrame(ranges).isCompletedExceptionally()) {
+                frames.add(Arrays.copyOfRange(whole.array(), start, end - Place.CHECKSUM_BYTES));
+                start = end;
+            }
         }
+        return frames.subList(1, frames.size() - 1);
+    }
+
+    private static Envelope.Sealed damage(List<byte[]> sound, Envelope.Kind kind, ByteBuffer blows) {
+        List<ByteBuffer> frames = sound.stream().map(frame -> ByteBuffer.wrap(frame.clone())).toList();
         while (blows.remaining() >= BLOW_BYTES) {
             ByteBuffer frame = frames.get(Byte.toUnsignedInt(blows.get()) % frames.size());
             frame.put(Short.toUnsignedInt(blows.getShort()) % frame.remaining(), blows.get());

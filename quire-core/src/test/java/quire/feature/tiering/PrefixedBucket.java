@@ -1,5 +1,6 @@
 package quire.feature.tiering;
 
+import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +16,8 @@ record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {
     }
 
     @Override
-    public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
-        return store.get(prefix + key, position, length);
+    public CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers) {
+        return store.get(prefix + key, position, length, buffers);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package quire.feature.tiering;
 
+import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -144,13 +145,14 @@ public final class SimulatedBucket implements Bucket {
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
         var whole = ByteBuffer.allocate(
                 parts.stream().mapToInt(ByteBuffer::remaining).sum());
-        parts.forEach(whole::put);
+        parts.forEach(part -> whole.put(part.duplicate()));
         puts++;
         beforeChanging.accept(key);
         if (!Arrays.equals(everPut.computeIfAbsent(key, _ -> whole.array().clone()), whole.array())) {
             throw new AssertionError(key + " was written again with other bytes");
         }
         return call(() -> {
+            requireUnchanged(key, parts, whole.array());
             if (refused.test(key)) {
                 throw new BucketException(Reason.UNAVAILABLE, "refused");
             }
@@ -165,9 +167,25 @@ public final class SimulatedBucket implements Bucket {
         });
     }
 
+    /** A real PUT reads its bytes for as long as it lasts. */
+    private static void requireUnchanged(String key, List<ByteBuffer> parts, byte[] sent) {
+        int position = 0;
+        for (ByteBuffer part : parts) {
+            if (!part.equals(ByteBuffer.wrap(sent, position, part.remaining()))) {
+                throw new AssertionError("the bytes of " + key + " changed while they were being sent");
+            }
+            position += part.remaining();
+        }
+    }
+
     @Override
-    public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
+    public CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers) {
         gets++;
+        return download(key, position, length)
+                .thenApply(bytes -> buffers.take(length).put(bytes).flip());
+    }
+
+    private CompletableFuture<ByteBuffer> download(String key, long position, int length) {
         return call(() -> {
             if (denied.test(key)) {
                 throw new BucketException(Reason.DENIED, key + " is denied");

@@ -1,5 +1,7 @@
 package quire.storage.logstore;
 
+import quire.spi.ReplicaView;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -78,7 +80,25 @@ record ReadChecker(Replica replica, History committed) {
                     expected.get(i).bytes().array(), actual.get(i).bytes().array());
             assertEquals(info(expected.get(i)), info(actual.get(i)));
         }
+        checkScan(range, maxBytes, actual);
         return actual;
+    }
+
+    /** With a buffer that some batches don't fit into. */
+    private void checkScan(OffsetRange range, int maxBytes, List<CommittedBatch> read) {
+        List<List<CommittedBatch>> scanned = List.of(new ArrayList<>(), new ArrayList<>());
+        var wanted = new ReplicaView.Wanted(range, maxBytes);
+        replica.scan(List.of(wanted, wanted), ByteBuffer.allocate(400), (index, batch) -> {
+            scanned.get(index).add(batch.copy(range.partitionId()));
+            assertEquals(info(scanned.get(index).getLast()), batch.info());
+        });
+        for (List<CommittedBatch> each : scanned) {
+            assertEquals(read.size(), each.size());
+            for (int i = 0; i < read.size(); i++) {
+                assertArrayEquals(read.get(i).bytes().array(), each.get(i).bytes().array());
+                assertEquals(info(read.get(i)), info(each.get(i)));
+            }
+        }
     }
 
     private void checkFresh(long id, long offset, int maxBytes) {

@@ -62,10 +62,12 @@ final class PieceCopier {
         if (!hasMore()) {
             return completedFuture(null);
         }
-        return WatchedFuture.supplyAsync(this::fill, bucket.worker())
+        var writer = new ObjectWriter(names.get(), bucket);
+        return WatchedFuture.supplyAsync(() -> fill(writer), bucket.worker())
                 .thenCompose(written -> written.extents().isEmpty()
                         ? completedFuture(null)
                         : written.store(bucket).thenRun(() -> made.add(new CopyObject(nowMillis, written.extents()))))
+                .whenComplete((_, _) -> writer.release())
                 .thenCompose(_ -> hasTime.getAsBoolean() ? run(hasTime) : completedFuture(null));
     }
 
@@ -85,22 +87,20 @@ final class PieceCopier {
         return PieceIds.partitionOf(range.piece().pieceId());
     }
 
-    private ObjectWriter.Written fill() {
+    private ObjectWriter.Written fill(ObjectWriter writer) {
         int objectBytes = bucket.settings().objectBytes();
         if (begun.isEmpty()) {
             beginSome(objectBytes);
         }
-        var writer = new ObjectWriter(names.get(), bucket.settings().blockBytes());
         do {
             Missing range = begun.remove();
-            List<CommittedBatch> batches = LocalBatches.read(
-                    replica, range.piece(), range.from(), range.to(), Math.min(READ_BYTES, objectBytes));
-            batches.forEach(batch -> writer.add(range.piece(), batch));
-            if (batches.isEmpty()) {
+            var share = new LocalBatches.Share(range.piece(), range.from(), range.to(), Math.min(READ_BYTES, objectBytes));
+            LocalBatches.Copied copied = LocalBatches.copy(replica, share, bucket.buffers(), writer);
+            if (copied.bytes() == 0) {
                 givenUp.add(partitionOf(range));
                 begun.removeIf(other -> partitionOf(other) == partitionOf(range));
-            } else if (batches.getLast().endOffset() < range.to()) {
-                begun.addFirst(new Missing(range.piece(), batches.getLast().endOffset(), range.to()));
+            } else if (copied.endOffset() < range.to()) {
+                begun.addFirst(new Missing(range.piece(), copied.endOffset(), range.to()));
             }
         } while (!begun.isEmpty() && writer.sizeBytes() < objectBytes);
         return writer.finish();

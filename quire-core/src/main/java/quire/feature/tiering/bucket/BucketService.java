@@ -1,5 +1,8 @@
 package quire.feature.tiering.bucket;
 
+import java.util.function.Function;
+import quire.spi.ByteRanges;
+import quire.spi.Buffers;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -31,6 +34,7 @@ public final class BucketService implements NodeService {
     private record Connection(BucketHost host, RetryingBucket bucket) {}
 
     private final @Nullable Connection connection;
+    private final BufferPool buffers;
     private final LongSupplier clusterId;
     private final Supplier<Restoration> restoration;
     private final Supplier<ClusterRoll> roll;
@@ -51,6 +55,7 @@ public final class BucketService implements NodeService {
         this.connection = host == null
                 ? null
                 : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration));
+        this.buffers = new BufferPool(host == null ? 0 : 2 * host.settings().memoryBytes());
         this.clusterId = clusterId;
         this.roll = roll;
         this.claim = new PrefixClaim(this, engine);
@@ -89,6 +94,31 @@ public final class BucketService implements NodeService {
     /** Does a read again, a few times, if what the bucket returned fails its checks. */
     public <T> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> read) {
         return checked(read, READS_OF_DAMAGE);
+    }
+
+    /**
+     * A {@link #checked} read that downloads into pooled buffers, which is the cheap way for any but a few bytes. They go back when its
+     * future completes, so that must wait for all that reads them, and its result must hold none of them.
+     */
+    public <T> CompletableFuture<T> checked(Bucket from, Function<ByteRanges, CompletableFuture<T>> read) {
+        return checked(() -> {
+            var loan = new Loan(from, buffers);
+            return completedFuture(loan).thenCompose(read).whenComplete((_, _) -> loan.end());
+        });
+    }
+
+    /** Off the heap, and pooled. Whoever takes some bounds how many. */
+    public Buffers buffers() {
+        return buffers;
+    }
+
+    /** What objects on their way to and from the bucket hold just now. */
+    public long takenBufferBytes() {
+        return buffers.takenBytes();
+    }
+
+    public long idleBufferBytes() {
+        return buffers.idleBytes();
     }
 
     private <T> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> read, int tries) {

@@ -1,5 +1,7 @@
 package quire.feature.tiering.bucket;
 
+import java.util.function.Consumer;
+import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -18,14 +20,15 @@ import quire.spi.BucketException.Reason;
 
 /**
  * Gives each call a deadline, and a few tries with random pauses between them. A GET that is slow to answer gets a second beside
- * it, and the first answer wins. Any thread may call it.
+ * it, and the first answer wins. A PUT that is late is reported at once, but fails only when its try has stopped reading the bytes,
+ * which the deadline of the bucket beneath sees to. Any thread may call it.
  */
 final class RetryingBucket implements Bucket {
     static final int TRIES = 4;
     static final int GET_DEADLINE_TICKS = Ticks.ofMillis(20_000);
     static final int SECOND_GET_TICKS = Ticks.ofMillis(2000);
 
-    private static final int DEADLINE_TICKS = Ticks.ofMillis(70_000);
+    static final int DEADLINE_TICKS = Ticks.ofMillis(70_000);
 
     private static final int NEVER = Integer.MAX_VALUE;
 
@@ -76,12 +79,13 @@ final class RetryingBucket implements Bucket {
     }
 
     @Override
-    public CompletableFuture<ByteBuffer> get(String key, long position, int length) {
+    public CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers) {
         return new Call<>(
                         BucketTraffic.Request.GET,
                         key,
                         length,
-                        () -> holderOf(key).get(key, position, length))
+                        () -> holderOf(key).get(key, position, length, buffers),
+ buffers::giveBack)
                 .start();
     }
 
@@ -147,13 +151,21 @@ final class RetryingBucket implements Bucket {
         private final String subject;
         private final long bytes;
         private final Supplier<CompletableFuture<T>> attempt;
+        private final Consumer<T> discard;
         private final CompletableFuture<T> result = new WatchedFuture<>();
         private int age;
         private int nextTryAge = NEVER;
         private int begun;
         private int failed;
+        private boolean isLate;
 
         Call(BucketTraffic.Request request, String subject, long bytes, Supplier<CompletableFuture<T>> attempt) {
+            this(request, subject, bytes, attempt, _ -> {});
+        }
+
+        /** @param discard gets an answer that has come too late, or second */
+        Call(BucketTraffic.Request request, String subject, long bytes, Supplier<CompletableFuture<T>> attempt, Consumer<T> discard) {
+            this.discard = discard;
             this.request = request;
             this.subject = subject;
             this.bytes = bytes;
@@ -168,6 +180,9 @@ final class RetryingBucket implements Bucket {
 
         private void tryOnce() {
             synchronized (this) {
+                if (isLate) {
+                    return;
+                }
                 nextTryAge = begun++ == 0 && request == BucketTraffic.Request.GET ? SECOND_GET_TICKS : NEVER;
             }
             var _ = attempt.get().whenComplete((value, failure) -> {
@@ -177,6 +192,8 @@ final class RetryingBucket implements Bucket {
                 } else if (open.remove(this)) {
                     traffic.onSuccess(request);
                     result.complete(value);
+                } else {
+                    discard.accept(value);
                 }
             });
         }
@@ -205,20 +222,29 @@ final class RetryingBucket implements Bucket {
         void tick() {
             long deadline = (request == BucketTraffic.Request.GET ? GET_DEADLINE_TICKS : DEADLINE_TICKS)
                     + Bucket.transferMillis(bytes) / Ticks.MILLIS;
-            boolean isLate;
+            boolean isOver;
+            boolean hasJustPassed;
             boolean isDue;
             synchronized (this) {
                 isLate = ++age >= deadline;
+                hasJustPassed = age == deadline;
+                isOver = isLate && (request != BucketTraffic.Request.PUT || failed == begun);
                 isDue = age >= nextTryAge;
             }
-            if (isLate) {
-                fail(new BucketException(
-                        Reason.UNAVAILABLE,
-                        "the bucket didn't answer a %s of %s within %d s"
-                                .formatted(request, subject, deadline / Ticks.PER_SECOND)));
+            if (isOver) {
+                fail(lateness(deadline));
+            } else if (hasJustPassed) {
+                traffic.onFailure(request, lateness(deadline));
             } else if (isDue) {
                 tryOnce();
             }
+        }
+
+        private BucketException lateness(long deadlineTicks) {
+            return new BucketException(
+                    Reason.UNAVAILABLE,
+                    "the bucket didn't answer a %s of %s within %d s"
+                            .formatted(request, subject, deadlineTicks / Ticks.PER_SECOND));
         }
 
         private void fail(Throwable failure) {

@@ -1,5 +1,6 @@
 package quire.feature.tiering.object;
 
+import quire.model.entry.BatchView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,24 +19,25 @@ final class Block {
 
     private Block() {}
 
-    static ByteBuffer encode(
-            PieceKey piece, Span span, List<CommittedBatch> batches, IntFunction<ByteBuffer> allocator) {
-        long[] heading = heading(piece, span);
-        var out = allocator.apply(Differences.maxBytes(heading.length)
-                + (int) span.sizeBytes()
-                + batches.size() * Differences.maxBytes(FIELDS));
-        Differences.write(heading, out);
-        long millis = span.firstMillis();
-        for (CommittedBatch batch : batches) {
-            Differences.write(new long[] {batch.bytes().length(), batch.timeMillis() - millis}, out);
-            out.put(batch.bytes().array());
-            millis = batch.timeMillis();
-        }
-        return out.flip();
+    /** @param first of its first batch */
+    static void writeHeading(PieceKey piece, Span first, Envelope out) {
+        writeRow(heading(piece, first), out);
+    }
+
+    /** @param lastMillis the time of the batch before it in the block, or else its own */
+    static void writeBatch(BatchView batch, long lastMillis, Envelope out) {
+        writeRow(new long[] {batch.info().sizeBytes(), batch.info().timeMillis() - lastMillis}, out);
+        out.write(batch.bytes());
+    }
+
+    private static void writeRow(long[] row, Envelope out) {
+        var bytes = ByteBuffer.allocate(Differences.maxBytes(row.length));
+        Differences.write(row, bytes);
+        out.write(bytes.flip());
     }
 
     /** They must be exactly what the extent says, so a wrong map can't serve one offset's message at another. */
-    static List<CommittedBatch> decode(Extent block, ByteBuffer in) {
+    static List<BatchView> decode(Extent block, ByteBuffer in) {
         long[] expected = heading(block.piece(), block.span());
         long[] heading = new long[expected.length];
         Differences.read(in, heading);
@@ -44,7 +46,7 @@ final class Block {
                     .damaged("isn't the block of " + block.piece() + " at offset "
                             + block.span().baseOffset());
         }
-        List<CommittedBatch> batches = new ArrayList<>();
+        List<BatchView> batches = new ArrayList<>();
         long[] row = new long[FIELDS];
         long millis = block.span().firstMillis();
         long bytesBefore = block.span().bytesBefore();
@@ -54,12 +56,12 @@ final class Block {
             if (row[0] < BatchBytes.HEADER_BYTES || row[0] > in.remaining()) {
                 throw block.place().damaged("has no room for a batch of " + row[0] + " bytes");
             }
-            byte[] bytes = new byte[(int) row[0]];
-            in.get(bytes);
+            int size = (int) row[0];
             millis += row[1];
-            batches.add(new CommittedBatch(block.piece().pieceId(), millis, bytesBefore, new BatchBytes(bytes)));
-            bytesBefore += bytes.length;
-            Span next = Span.of(batches.getLast());
+            batches.add(BatchView.of(in.slice(in.position(), size), millis, bytesBefore));
+            in.position(in.position() + size);
+            bytesBefore += size;
+            Span next = Span.of(batches.getLast().info());
             if (found != null && !found.isFollowedBy(next)) {
                 throw block.place().damaged("has a gap at offset " + found.endOffset());
             }

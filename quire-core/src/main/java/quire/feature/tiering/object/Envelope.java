@@ -1,5 +1,7 @@
 package quire.feature.tiering.object;
 
+import java.util.zip.CRC32C;
+import quire.spi.Buffers;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
@@ -26,8 +28,10 @@ public final class Envelope {
     private static final int VERSION = 1;
     private static final int FOOTER_BYTES = 6 + Place.CHECKSUM_BYTES;
 
-    /** Large enough for the collector to leave where it is, and just short of a whole number of its regions. */
-    private static final int SLAB_BYTES = (8 << 20) - 64;
+    /** Each part is as large as all before it, within these bounds, so a small object takes little memory. */
+    private static final int LEAST_PART_BYTES = 1 << 10;
+
+    private static final int MAX_PART_BYTES = 1 << 20;
 
     public enum Kind implements Coded {
         /** Its root is the directory of its extents. */
@@ -47,7 +51,7 @@ public final class Envelope {
         }
     }
 
-    /** An object that is ready for its upload. */
+    /** An object that is ready for its upload. Its parts last until the envelope is {@linkplain #release released}. */
     public record Sealed(Place root, List<ByteBuffer> parts) {
         public ObjectName name() {
             return root.object();
@@ -63,37 +67,62 @@ public final class Envelope {
         }
     }
 
+    private final ObjectName name;
+    private final Buffers buffers;
     private final List<ByteBuffer> parts = new ArrayList<>();
-    private ByteBuffer slab = ByteBuffer.allocate(0);
-    private Place last;
+    private int sizeBytes;
+    private int frameStart;
+    private CRC32C frameChecksum;
 
+    /** On the heap. */
     public Envelope(ObjectName name) {
-        last = new Place(name, 0, 0);
+        this(name, Buffers.HEAP);
+    }
+
+    Envelope(ObjectName name, Buffers buffers) {
+        this.name = name;
+        this.buffers = buffers;
+        this.frameChecksum = Place.startChecksum(name, 0);
         add(US_ASCII.encode("Quire " + name + "\n"));
     }
 
     public int sizeBytes() {
-        return last.end();
+        return sizeBytes;
     }
 
-    /** Room for a frame. An object lives until it is uploaded, and in small buffers every collection meanwhile would copy it. */
-    ByteBuffer allocate(int bytes) {
-        if (sizeBytes() < SLAB_BYTES / 8 || bytes > SLAB_BYTES / 2) {
-            return ByteBuffer.allocate(bytes);
+    /** Copies all that remains of the buffer into the frame that is open, without moving its position. */
+    void write(ByteBuffer bytes) {
+        frameChecksum.update(bytes.duplicate());
+        for (int from = bytes.position(); from < bytes.limit(); ) {
+            if (parts.isEmpty() || !parts.getLast().hasRemaining()) {
+                parts.add(buffers.take(Math.clamp(sizeBytes, LEAST_PART_BYTES, MAX_PART_BYTES)));
+            }
+            ByteBuffer part = parts.getLast();
+            int count = Math.min(bytes.limit() - from, part.remaining());
+            part.put(part.position(), bytes, from, count).position(part.position() + count);
+            from += count;
+            sizeBytes += count;
         }
-        if (slab.remaining() < bytes) {
-            slab = ByteBuffer.allocate(SLAB_BYTES);
-        }
-        slab.position(slab.position() + bytes);
-        return slab.slice(slab.position() - bytes, bytes);
     }
 
-    /** Takes the buffer over, as the next frame. */
+    Place endFrame() {
+        write(ByteBuffer.allocate(Place.CHECKSUM_BYTES).putInt(0, (int) frameChecksum.getValue()));
+        var frame = new Place(name, frameStart, sizeBytes - frameStart);
+        frameStart = sizeBytes;
+        frameChecksum = Place.startChecksum(name, frameStart);
+        return frame;
+    }
+
+    /** A whole frame. */
     public Place add(ByteBuffer contents) {
-        last = new Place(last.object(), last.end(), contents.remaining() + Place.CHECKSUM_BYTES);
-        parts.add(contents);
-        parts.add(ByteBuffer.allocate(Place.CHECKSUM_BYTES).putInt(0, last.checksum(contents)));
-        return last;
+        write(contents);
+        return endFrame();
+    }
+
+    /** Gives its buffers back, whether it was sealed or not. No call to the bucket may be using them. */
+    void release() {
+        parts.forEach(buffers::giveBack);
+        parts.clear();
     }
 
     public Sealed seal(Kind kind, ByteBuffer rootContents) {
@@ -103,7 +132,7 @@ public final class Envelope {
                 .put((byte) kind.code())
                 .putInt(root.length())
                 .flip());
-        return new Sealed(root, List.copyOf(parts));
+        return new Sealed(root, parts.stream().map(part -> part.duplicate().flip()).toList());
     }
 
     /** What an object's footer says. */

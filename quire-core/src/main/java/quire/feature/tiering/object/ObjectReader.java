@@ -1,5 +1,7 @@
 package quire.feature.tiering.object;
 
+import java.util.stream.Stream;
+import quire.model.entry.BatchView;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.nio.ByteBuffer;
@@ -48,13 +50,24 @@ public final class ObjectReader {
         Place range = extents.getFirst().place().through(extents.getLast().place());
         return range.download(bucket)
                 .thenApply(bytes -> extents.stream()
-                        .map(extent -> {
-                            List<Extent> blocks = extent.isBlock()
-                                    ? List.of(extent)
-                                    : blocksIn(extent, extent.table().frameWithin(range, bytes));
-                            return batches(blocks, extent.span().baseOffset(), range, bytes);
-                        })
+                        .map(extent -> batchesWithin(extent, range, bytes).stream()
+                                .map(batch -> batch.copy(extent.piece().pieceId()))
+                                .toList())
                         .toList());
+    }
+
+    /** Checks all that {@link #readAdjacent} does, but copies nothing. Other bytes may lie between the extents. */
+    public CompletableFuture<Void> checkAdjacent(List<Extent> extents) {
+        Place range = extents.getFirst().place().through(extents.getLast().place());
+        return range.download(bucket)
+                .thenAccept(bytes -> extents.forEach(extent -> batchesWithin(extent, range, bytes)));
+    }
+
+    /** All the extent's batches, checked, where they lie in a range that has been downloaded. */
+    public static List<BatchView> batchesWithin(Extent extent, Place range, ByteBuffer bytes) {
+        List<Extent> blocks =
+                extent.isBlock() ? List.of(extent) : blocksIn(extent, extent.table().frameWithin(range, bytes));
+        return decode(blocks, range, bytes).toList();
     }
 
     public CompletableFuture<List<Extent>> blocks(Extent extent) {
@@ -107,9 +120,14 @@ public final class ObjectReader {
     }
 
     private static List<CommittedBatch> batches(List<Extent> blocks, long offset, Place range, ByteBuffer bytes) {
-        return blocks.stream()
-                .flatMap(block -> Block.decode(block, block.place().frameWithin(range, bytes)).stream())
+        return decode(blocks, range, bytes)
                 .dropWhile(batch -> batch.endOffset() <= offset)
+                .map(batch -> batch.copy(blocks.getFirst().piece().pieceId()))
                 .toList();
+    }
+
+    private static Stream<BatchView> decode(List<Extent> blocks, Place range, ByteBuffer bytes) {
+        return blocks.stream()
+                .flatMap(block -> Block.decode(block, block.place().frameWithin(range, bytes)).stream());
     }
 }

@@ -1,5 +1,7 @@
 package quire.feature.tiering.object;
 
+import quire.model.entry.BatchView;
+import quire.spi.Buffers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,7 @@ public final class ObjectWriter {
     static final long BLOCK_MILLIS = 5 * 60_000;
 
     public record Written(Envelope.Sealed object, List<Extent> extents) {
-        /** Uploads the object, and reads all of it back. */
+        /** Uploads the object, and compares all of it with what the bucket gives back. Once that has ended, the writer may be released. */
         public CompletableFuture<Void> store(BucketService service) {
             return object.upload(service.bucket()).thenCompose(_ -> new ReadBack(service).whole(object));
         }
@@ -29,22 +31,35 @@ public final class ObjectWriter {
     private final int blockBytes;
     private final List<Extent> extents = new ArrayList<>();
     private final List<Extent> blocks = new ArrayList<>();
-    private final List<CommittedBatch> batches = new ArrayList<>();
     private @Nullable OpenBlock open;
 
-    /** @param blockBytes exceeded only by a block of one batch */
+    /** On the heap, so it needn't be released. */
     public ObjectWriter(ObjectName name, int blockBytes) {
-        this.envelope = new Envelope(name);
+        this(name, blockBytes, Buffers.HEAP);
+    }
+
+    /** In the node's pooled buffers, until it is {@linkplain #release released}. */
+    public ObjectWriter(ObjectName name, BucketService service) {
+        this(name, service.settings().blockBytes(), service.buffers());
+    }
+
+    /** @param blockBytes exceeded only by a block of one batch */
+    private ObjectWriter(ObjectName name, int blockBytes, Buffers buffers) {
+        this.envelope = new Envelope(name, buffers);
         this.blockBytes = blockBytes;
     }
 
     public long sizeBytes() {
-        return envelope.sizeBytes() + (open == null ? 0 : open.span.sizeBytes());
+        return envelope.sizeBytes();
     }
 
-    /** A batch that doesn't follow the one before, as when a trim has come between their reads, begins another extent. */
     public void add(PieceKey piece, CommittedBatch batch) {
-        Span next = Span.of(batch);
+        add(piece, BatchView.of(batch));
+    }
+
+    /** Copies it. A batch that doesn't follow the one before, as when a trim has come between their reads, begins another extent. */
+    public void add(PieceKey piece, BatchView batch) {
+        Span next = Span.of(batch.info());
         if (open instanceof OpenBlock(PieceKey last, Span span)) {
             if (piece.compareTo(last) < 0 || (piece.equals(last) && next.baseOffset() < span.endOffset())) {
                 throw new IllegalArgumentException(next + " of " + piece + " comes after " + open);
@@ -54,12 +69,21 @@ public final class ObjectWriter {
             } else if (span.sizeBytes() + next.sizeBytes() > blockBytes
                     || next.lastMillis() - span.firstMillis() > BLOCK_MILLIS) {
                 endBlock();
-            } else {
-                next = span.through(next);
             }
         }
-        open = new OpenBlock(piece, next);
-        batches.add(batch);
+        if (open instanceof OpenBlock(var _, Span span)) {
+            Block.writeBatch(batch, span.lastMillis(), envelope);
+            open = new OpenBlock(piece, span.through(next));
+        } else {
+            Block.writeHeading(piece, next, envelope);
+            Block.writeBatch(batch, next.firstMillis(), envelope);
+            open = new OpenBlock(piece, next);
+        }
+    }
+
+    /** Ends the life of the object's bytes, finished or not. Its extents and its name stay good. */
+    public void release() {
+        envelope.release();
     }
 
     public Written finish() {
@@ -69,9 +93,7 @@ public final class ObjectWriter {
 
     private void endBlock() {
         if (open instanceof OpenBlock(PieceKey piece, Span span)) {
-            blocks.add(
-                    new Extent(piece, span, envelope.add(Block.encode(piece, span, batches, envelope::allocate)), 0));
-            batches.clear();
+            blocks.add(new Extent(piece, span, envelope.endFrame(), 0));
             open = null;
         }
     }

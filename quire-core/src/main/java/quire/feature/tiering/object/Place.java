@@ -32,7 +32,7 @@ public record Place(ObjectName object, int position, int length) {
     }
 
     /** Unchecked but for their number. */
-    CompletableFuture<ByteBuffer> download(ByteRanges bucket) {
+    public CompletableFuture<ByteBuffer> download(ByteRanges bucket) {
         return bucket.get(object.key(), position, length).thenApply(bytes -> {
             if (bytes.remaining() != length) {
                 throw damaged("came with " + bytes.remaining() + " bytes");
@@ -59,7 +59,14 @@ public record Place(ObjectName object, int position, int length) {
         return contents;
     }
 
-    int checksum(ByteBuffer contents) {
+    private int checksum(ByteBuffer contents) {
+        CRC32C crc = startChecksum(object, position);
+        crc.update(contents.duplicate());
+        return (int) crc.getValue();
+    }
+
+    /** For the frame that begins there. Its contents are still to be added. */
+    static CRC32C startChecksum(ObjectName object, int position) {
         var crc = new CRC32C();
         crc.update(ByteBuffer.allocate(36)
                 .putLong(object.clusterId())
@@ -69,8 +76,7 @@ public record Place(ObjectName object, int position, int length) {
                 .putLong(object.sequence())
                 .putInt(position)
                 .flip());
-        crc.update(contents.duplicate());
-        return (int) crc.getValue();
+        return crc;
     }
 
     public MalformedException damaged(String how) {

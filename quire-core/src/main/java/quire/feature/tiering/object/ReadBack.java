@@ -1,5 +1,6 @@
 package quire.feature.tiering.object;
 
+import quire.feature.tiering.bucket.AtOnce;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.nio.ByteBuffer;
@@ -10,17 +11,19 @@ import java.util.concurrent.CompletableFuture;
 import quire.feature.tiering.bucket.BucketService;
 import quire.spi.Bucket;
 
-/** Shows that the bucket gives back what was written. It has one GET under way at a time, and keeps nothing. */
+/** Shows that the bucket gives back what was written. It downloads into pooled buffers, and keeps nothing. */
 public record ReadBack(BucketService service, Bucket bucket) {
     private static final int MAX_BLOCKS_PER_GET = 4;
     private static final int LEAST_GETS_PER_OBJECT = 4;
+    private static final int COMPARISONS_AT_ONCE = 4;
 
     /** From the cluster's own prefix, and those that it was restored from. */
     public ReadBack(BucketService service) {
         this(service, service.bucket());
     }
 
-    private int getBytes() {
+    /** The most that one GET asks for, but for a larger block. */
+    public int getBytes() {
         int blockBytes = service.settings().blockBytes();
         return Math.clamp(
                 service.settings().objectBytes() / LEAST_GETS_PER_OBJECT, blockBytes, MAX_BLOCKS_PER_GET * blockBytes);
@@ -28,13 +31,16 @@ public record ReadBack(BucketService service, Bucket bucket) {
 
     /** Compares every byte of an object that has just been uploaded. */
     CompletableFuture<Void> whole(Envelope.Sealed object) {
-        CompletableFuture<Void> done = completedFuture(null);
+        List<Place> ranges = new ArrayList<>();
         for (int position = 0; position < object.sizeBytes(); position += getBytes()) {
-            var range = new Place(object.name(), position, Math.min(getBytes(), object.sizeBytes() - position));
-            done = done.thenCompose(_ ->
-                    service.checked(() -> range.download(bucket).thenAccept(read -> compare(object, range, read))));
+            ranges.add(new Place(object.name(), position, Math.min(getBytes(), object.sizeBytes() - position)));
         }
-        return done;
+        return AtOnce.forEach(
+                ranges,
+                COMPARISONS_AT_ONCE,
+                service.worker(),
+                range -> service.checked(
+                        bucket, from -> range.download(from).thenAccept(read -> compare(object, range, read))));
     }
 
     private static void compare(Envelope.Sealed object, Place range, ByteBuffer read) {
@@ -51,25 +57,23 @@ public record ReadBack(BucketService service, Bucket bucket) {
         }
     }
 
-    /** Checks every byte of some extents of one object. */
+    /** Checks every byte of some extents of one object, with one GET under way at a time. */
     public CompletableFuture<Void> extents(List<Extent> extents) {
         CompletableFuture<Void> done = completedFuture(null);
         for (List<Extent> some : inGets(extents)) {
             Extent first = some.getFirst();
             done = done.thenCompose(_ -> first.place().length() > getBytes() && !first.isBlock()
-                    ? service.checked(() -> reader().blocks(first)).thenCompose(this::extents)
-                    : service.checked(() -> reader().readAdjacent(some).thenAccept(_ -> {})));
+                    ? service.checked(bucket, from -> new ObjectReader(from).blocks(first)).thenCompose(this::extents)
+                    : service.checked(bucket, from -> new ObjectReader(from).checkAdjacent(some)));
         }
         return done;
     }
 
     public CompletableFuture<Void> lastBlockOf(Extent extent) {
-        return service.checked(
-                () -> reader().read(extent, extent.span().endOffset() - 1, 1).thenAccept(_ -> {}));
-    }
-
-    private ObjectReader reader() {
-        return new ObjectReader(bucket);
+        return service.checked(bucket, from -> {
+            var reader = new ObjectReader(from);
+            return reader.blocks(extent).thenCompose(blocks -> reader.checkAdjacent(List.of(blocks.getLast())));
+        });
     }
 
     private List<List<Extent>> inGets(List<Extent> extents) {

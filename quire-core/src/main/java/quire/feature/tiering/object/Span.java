@@ -1,5 +1,7 @@
 package quire.feature.tiering.object;
 
+import quire.model.entry.BatchView;
+import quire.model.entry.BatchInfo;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 
@@ -23,18 +25,20 @@ public record Span(
         long maxTimestamp) {
 
     public static Span of(CommittedBatch batch) {
-        BatchBytes bytes = batch.bytes();
-        int epoch = bytes.leaderEpoch();
+        return of(BatchView.of(batch).info());
+    }
+
+    public static Span of(BatchInfo batch) {
         return new Span(
-                bytes.baseOffset(),
-                batch.endOffset(),
+                batch.baseOffset(),
+                batch.baseOffset() + batch.recordCount(),
                 batch.bytesBefore(),
-                batch.bytesBefore() + bytes.length(),
+                batch.bytesBefore() + batch.sizeBytes(),
                 batch.timeMillis(),
                 batch.timeMillis(),
-                epoch,
-                epoch,
-                bytes.maxTimestamp());
+                batch.epoch(),
+                batch.epoch(),
+                batch.maxTimestamp());
     }
 
     public long sizeBytes() {

@@ -13,7 +13,7 @@ import quire.feature.tiering.object.Place;
 import quire.model.FairQueue;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
-import quire.spi.Bucket;
+import quire.spi.ByteRanges;
 import quire.spi.BucketException;
 
 /** Gives tenants their turns at the bucket, and bounds the requests and bytes that are under way. */
@@ -37,7 +37,7 @@ final class Downloads {
             String tenant,
             int bytes,
             long sinceTick,
-            Supplier<CompletableFuture<T>> read,
+            Function<ByteRanges, CompletableFuture<T>> read,
             CompletableFuture<T> result) {}
 
     private final BucketService bucket;
@@ -61,10 +61,10 @@ final class Downloads {
      * Completes on the engine thread.
      *
      * @param reader a tenant's readers take turns too
-     * @param read makes one GET, and checks what comes
+     * @param read makes one GET, checks what comes, and copies what it keeps of that
      */
-    <T> CompletableFuture<T> run(String tenant, Object reader, int bytes, Function<Bucket, CompletableFuture<T>> read) {
-        var job = new Job<>(tenant, bytes, tick, () -> read.apply(bucket.bucket()), new WatchedFuture<>());
+    <T> CompletableFuture<T> run(String tenant, Object reader, int bytes, Function<ByteRanges, CompletableFuture<T>> read) {
+        var job = new Job<>(tenant, bytes, tick, read, new WatchedFuture<>());
         waiting.add(tenant, reader, job, Math.max(MIN_COST, bytes));
         startWaiting();
         return job.result();
@@ -100,7 +100,7 @@ final class Downloads {
 
     private <T> void start(Job<T> job) {
         count(job, 1);
-        var _ = bucket.checked(job.read())
+        var _ = bucket.checked(bucket.bucket(), job.read())
                 .whenCompleteAsync(
                         (value, failure) -> {
                             count(job, -1);

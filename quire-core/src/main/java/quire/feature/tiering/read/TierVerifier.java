@@ -136,8 +136,7 @@ public final class TierVerifier {
                                         this,
                                         part.place().length(),
                                         bucket -> new ObjectReader(bucket)
-                                                .readAdjacent(List.of(part))
-                                                .thenApply(List::size)))
+                                                .checkAdjacent(List.of(part))))
                                 .toArray(CompletableFuture[]::new)))
                 .exceptionallyCompose(
                         failure -> noteLoss(piece, from, extent.span().endOffset(), failure)));

@@ -1,5 +1,9 @@
 package quire.feature.tiering.write;
 
+import quire.model.entry.BatchView;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.HashMap;
@@ -23,16 +27,25 @@ import quire.spi.PieceView;
 
 /**
  * Copies the retained batches of some objects into new ones, piece by piece, so that neighbouring extents join up. What the bucket has
- * lost is taken from the disk, if it is still there.
+ * lost is taken from the disk, if it is still there. It reads ahead, and fills the next object while earlier ones are uploaded.
  */
 final class ExtentCopier {
+    /** Beside the one that is being filled. */
+    private static final int UPLOADS_AT_ONCE = 2;
+
+    private static final int MAX_WAITING_EXTENTS = 32_768;
+
     private final LeaderTerm term;
     private final MapEdit edit;
     private final Set<ObjectName> lost;
     private final Set<ObjectName> unreadable;
     private final int objectBytes;
     private final int readBytes;
-    private final Map<ObjectName, SequentialReader> sources = new HashMap<>();
+    private final Set<ObjectName> sources;
+    private final ExtentPrefetch prefetch;
+    private final ArrayDeque<CompletableFuture<List<Extent>>> uploads = new ArrayDeque<>();
+    private final List<Extent> waiting = new ArrayList<>();
+    private long waitingBytes;
     private final Set<ObjectName> missing = new HashSet<>();
     private @Nullable ObjectWriter writer;
 
@@ -51,21 +64,50 @@ final class ExtentCopier {
         this.unreadable = unreadable;
         this.objectBytes = term.bucket.settings().objectBytes();
         this.readBytes = objectBytes / 8;
-        objects.forEach(use -> sources.put(
-                use.name,
-                new SequentialReader(term.bucket, use.liveEnd, Math.min(readBytes, objectBytes / objects.size()))));
+        this.sources = objects.stream().map(use -> use.name).collect(Collectors.toSet());
+        this.prefetch = new ExtentPrefetch(term.bucket, missing::contains, lost::contains);
     }
 
     CompletableFuture<Void> run() {
         return new MapScan(term, edit.map.runs(), edit.map.recent())
-                .whileWanted(some -> term.forEach(
-                                some.stream().filter(this::isWanted).toList(), this::copy)
-                        .thenApply(_ -> true))
-                .thenComposeAsync(_ -> upload(), term.bucket.worker());
+                .whileWanted(some -> gather(some).thenApply(_ -> true))
+                .thenCompose(_ -> copyWaiting())
+                .thenComposeAsync(_ -> upload(), term.bucket.worker())
+                .thenCompose(_ -> awaitUploads(0))
+                .whenComplete((_, _) -> {
+                    prefetch.release();
+                    if (writer != null) {
+                        writer.release();
+                    }
+                })
+                // Or the next pass would take its memory while this one's uploads still hold theirs.
+                .exceptionallyCompose(failure -> WatchedFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
+                        .handle((_, _) -> failure)
+                        .thenCompose(WatchedFuture::failedFuture));
+    }
+
+    /** Small extents wait until there are enough for large GETs. */
+    private CompletableFuture<Void> gather(List<Extent> some) {
+        for (Extent extent : some) {
+            if (isWanted(extent)) {
+                waiting.add(extent);
+                waitingBytes += extent.place().length();
+            }
+        }
+        return waitingBytes < prefetch.roundBytes() && waiting.size() < MAX_WAITING_EXTENTS
+                ? completedFuture(null)
+                : copyWaiting();
+    }
+
+    private CompletableFuture<Void> copyWaiting() {
+        List<Extent> extents = List.copyOf(waiting);
+        waiting.clear();
+        waitingBytes = 0;
+        return prefetch.expect(extents).thenCompose(_ -> term.forEach(extents, this::copy));
     }
 
     private boolean isWanted(Extent extent) {
-        return sources.containsKey(extent.place().object())
+        return sources.contains(extent.place().object())
                 && retainedFrom(extent) < extent.span().endOffset();
     }
 
@@ -80,68 +122,88 @@ final class ExtentCopier {
         offset = from;
         return term.repeat(() -> offset >= extent.span().endOffset()
                 ? completedFuture(false)
-                : read(extent)
-                        .thenComposeAsync(
-                                batches -> {
-                                    if (batches.isEmpty()) {
-                                        unreadable.add(extent.place().object());
-                                        if (offset > from) {
-                                            // Half an extent can't be replaced, so the pass begins again without this
-                                            // object.
-                                            throw extent.place().damaged("can't be read from offset " + offset);
-                                        }
-                                        return completedFuture(false);
-                                    }
-                                    return add(extent.piece(), batches)
-                                            .thenApply(
-                                                    _ -> offset < extent.span().endOffset());
-                                },
-                                term.bucket.worker()));
+                : copySome(extent).thenCompose(hasCopied -> {
+                    if (!hasCopied) {
+                        unreadable.add(extent.place().object());
+                        if (offset > from) {
+                            // Half an extent can't be replaced, so the pass begins again without this object.
+                            throw extent.place().damaged("can't be read from offset " + offset);
+                        }
+                        return completedFuture(false);
+                    }
+                    return (writer().sizeBytes() < objectBytes ? WatchedFuture.<Void>completedFuture(null) : upload())
+                            .thenApply(_ -> offset < extent.span().endOffset());
+                }));
     }
 
-    /** None if neither the bucket nor the disk has the next. */
-    private CompletableFuture<List<CommittedBatch>> read(Extent extent) {
-        ObjectName object = extent.place().object();
-        if (missing.contains(object)) {
-            return completedFuture(readLocally(extent));
+    /** Completes on the worker, with false if neither the bucket nor the disk has the next batch. */
+    private CompletableFuture<Boolean> copySome(Extent extent) {
+        if (missing.contains(extent.place().object())) {
+            return completedFuture(copyLocally(extent));
         }
-        return Objects.requireNonNull(sources.get(object))
-                .checked(bytes -> new ObjectReader(bytes).read(extent, offset, readBytes))
-                .exceptionallyComposeAsync(
-                        failure -> {
-                            if (Failures.isNoSuchObject(failure)
-                                    || (lost.contains(object) && Failures.cause(failure) instanceof BucketException)) {
-                                missing.add(object);
+        return prefetch
+                .read(extent, offset)
+                .thenCompose(batches -> batches.isEmpty() ? readAlone(extent) : completedFuture(batches))
+                .thenApplyAsync(
+                        batches -> {
+                            for (BatchView batch : batches) {
+                                writer().add(extent.piece(), batch);
+                                offset = batch.endOffset();
                             }
-                            return Failures.isLoss(failure) || missing.contains(object)
-                                    ? completedFuture(readLocally(extent))
-                                    : WatchedFuture.failedFuture(failure);
+                            return !batches.isEmpty() || copyLocally(extent);
                         },
                         term.bucket.worker());
     }
 
-    private List<CommittedBatch> readLocally(Extent extent) {
-        return LocalBatches.read(
-                term.journal.replica(), extent.piece(), offset, extent.span().endOffset(), readBytes);
+    /** None if the bucket has lost them. */
+    private CompletableFuture<List<BatchView>> readAlone(Extent extent) {
+        ObjectName object = extent.place().object();
+        return term.bucket
+                .checked(term.bucket.bucket(), bytes -> new ObjectReader(bytes).read(extent, offset, readBytes))
+                .thenApply(batches -> batches.stream().map(BatchView::of).toList())
+                .exceptionallyCompose(failure -> {
+                    if (Failures.isNoSuchObject(failure)
+                            || (lost.contains(object) && Failures.cause(failure) instanceof BucketException)) {
+                        missing.add(object);
+                    }
+                    return Failures.isLoss(failure) || missing.contains(object)
+                            ? completedFuture(List.of())
+                            : WatchedFuture.failedFuture(failure);
+                });
     }
 
-    private CompletableFuture<Void> add(PieceKey piece, List<CommittedBatch> batches) {
+    private boolean copyLocally(Extent extent) {
+        var share = new LocalBatches.Share(extent.piece(), offset, extent.span().endOffset(), readBytes);
+        LocalBatches.Copied copied = LocalBatches.copy(term.journal.replica(), share, term.bucket.buffers(), writer());
+        offset = copied.endOffset();
+        return copied.bytes() > 0;
+    }
+
+    private ObjectWriter writer() {
         if (writer == null) {
-            writer = new ObjectWriter(term.newName(), term.bucket.settings().blockBytes());
+            writer = new ObjectWriter(term.newName(), term.bucket);
         }
-        for (CommittedBatch batch : batches) {
-            writer.add(piece, batch);
-        }
-        offset = batches.getLast().endOffset();
-        return writer.sizeBytes() < objectBytes ? completedFuture(null) : upload();
+        return writer;
     }
 
+    /** Completes once another object may be filled. */
     private CompletableFuture<Void> upload() {
-        if (writer == null) {
-            return completedFuture(null);
+        if (writer instanceof ObjectWriter full) {
+            ObjectWriter.Written written = full.finish();
+            writer = null;
+            uploads.add((written.extents().isEmpty() ? completedFuture(null) : written.store(term.bucket))
+                    .whenComplete((_, _) -> full.release())
+                    .thenApply(_ -> written.extents()));
         }
-        ObjectWriter.Written written = writer.finish();
-        writer = null;
-        return written.store(term.bucket).thenRun(() -> written.extents().forEach(edit::replaceWith));
+        return awaitUploads(UPLOADS_AT_ONCE);
+    }
+
+    private CompletableFuture<Void> awaitUploads(int mayRemain) {
+        return uploads.size() <= mayRemain
+                ? completedFuture(null)
+                : uploads.remove().thenCompose(extents -> {
+                    extents.forEach(edit::replaceWith);
+                    return awaitUploads(mayRemain);
+                });
     }
 }

@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.feature.tiering.bucket.AtOnce;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class MapRebuild {
             Comparator.comparingInt(ObjectName::epoch).thenComparingLong(ObjectName::sequence));
 
     private static final int UNUSABLE = Integer.MAX_VALUE;
+    private static final int DIRECTORIES_AT_ONCE = 32;
 
     private final LeaderTerm term;
     private final Map<PieceKey, List<Extent>> found = new TreeMap<>();
@@ -76,7 +78,7 @@ final class MapRebuild {
     }
 
     private CompletableFuture<Void> rebuild(int oldGaps) {
-        return FolderListing.forEachPage(term, _ -> true, page -> term.forEach(page, this::readDirectory))
+        return FolderListing.forEachPage(term, _ -> true, this::readDirectories)
                 .thenApplyAsync(_ -> chainAll(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
@@ -117,15 +119,23 @@ final class MapRebuild {
                         term.engine);
     }
 
+    private CompletableFuture<?> readDirectories(List<FolderListing.Found> objects) {
+        objects.forEach(object -> listed.add(object.name()));
+        return AtOnce.forEach(objects, DIRECTORIES_AT_ONCE, term.bucket.worker(), this::readDirectory);
+    }
+
     private CompletableFuture<?> readDirectory(FolderListing.Found object) {
-        listed.add(object.name());
+        term.requireLeading();
         return term.bucket
                 .checked(() -> new ObjectReader(term.bucket.bucket()).directory(object.name(), object.sizeBytes()))
                 .exceptionallyCompose(failure ->
                         Failures.isLoss(failure) ? completedFuture(List.of()) : WatchedFuture.failedFuture(failure))
-                .thenAccept(extents ->
-                        extents.forEach(extent -> found.computeIfAbsent(extent.piece(), _ -> new ArrayList<>())
-                                .add(extent)));
+                .thenAccept(this::onFound);
+    }
+
+    private synchronized void onFound(List<Extent> extents) {
+        extents.forEach(extent ->
+                found.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent));
     }
 
     /** Finds extents that follow each other exactly up to the piece's local start, from its start or as near to that as any do. */
@@ -170,7 +180,7 @@ final class MapRebuild {
                 piece.in(term.state) instanceof PieceView held ? held.startOffset() : Long.MAX_VALUE);
         List<Extent> rows = new ArrayList<>();
         for (Extent extent : found.getOrDefault(piece, List.of()).stream()
-                .sorted(Extent.ORDER)
+                .sorted(Extent.ORDER.thenComparing(BY_AGE))
                 .toList()) {
             if (used.contains(extent.place().object())
                     && extent.span().endOffset() <= deadEnd

@@ -13,9 +13,6 @@ final class ObjectUse {
     long liveBytes;
     int liveExtents;
 
-    /** Where the last retained extent ends in the object. */
-    int liveEnd;
-
     /** The journal time of its newest batch. */
     long newestMillis;
 
@@ -42,7 +39,6 @@ final class ObjectUse {
             liveBytes +=
                     span.bytesAfter() - Math.clamp(piece.bytesBeforeStart(), span.bytesBefore(), span.bytesAfter());
             liveExtents++;
-            liveEnd = Math.max(liveEnd, extent.place().end());
             keptMillis = Math.max(keptMillis, classes.keptMillis(piece.id()));
             isStillLocal |= span.endOffset() > piece.localStart();
         }

@@ -8,7 +8,7 @@ import quire.feature.tiering.state.PassMarks;
 
 /** Chooses the objects whose retained batches one pass copies into new ones. What doesn't fit is left to the next. */
 final class RewritePlan {
-    /** They are read side by side, and share one object's worth of memory for that. */
+    /** They are read side by side, so with more of them each GET would be smaller. */
     static final int MAX_OBJECTS = 128;
 
     /** Minutes of work, so that a change of leader wastes little and the node's other journals get their turns. */

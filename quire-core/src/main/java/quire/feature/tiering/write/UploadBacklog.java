@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.feature.tiering.write.LocalBatches.Share;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,9 +28,6 @@ import quire.spi.ReplicaView;
  */
 final class UploadBacklog {
     private static final int RECONSIDER_EVERY_TICKS = Ticks.ofMillis(2000);
-
-    /** The batches of a piece that are to be uploaded next. */
-    record Share(PieceKey piece, long fromOffset, long toOffset, long maxBytes) {}
 
     private static final class Row {
         final long pieceId;

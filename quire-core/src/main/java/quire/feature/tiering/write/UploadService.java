@@ -53,7 +53,7 @@ public final class UploadService implements NodeService {
     UploadService(NodeContext node) {
         this.node = node;
         this.bucket = node.service(BucketService.class);
-        this.uploads = new Slots(4, node.engine());
+        this.uploads = new Slots(bucket.isSet() ? bucket.settings().uploadsAtOnce() : 0, node.engine());
         this.checks = new Slots(4, node.engine());
         this.mapWrites = new Slots(2, node.engine());
         this.passes = new Slots(1, node.engine());

@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.feature.tiering.write.LocalBatches.Share;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
@@ -27,7 +28,9 @@ final class Uploader {
     /** Bounds the journal's state while the map's runs can't be written. */
     private static final int MAX_RECENT_EXTENTS = 32_768;
 
-    private static final int BYTES_PER_STEP = 4 << 20;
+    /** About a millisecond of work, and at most a few thousand reads for the disk to work on at once. */
+    private static final int BYTES_PER_STEP = 1 << 20;
+
     private static final int PIECES_PER_STEP = 128;
 
     private final class Upload {
@@ -96,7 +99,7 @@ final class Uploader {
         isFilling = true;
         // The slot is free again before the commit, so a journal that can't commit holds up no other.
         CompletableFuture<List<Extent>> stored =
-                term.service.uploads.run(() -> fill(upload).thenCompose(this::store));
+                term.service.uploads.run(() -> fillAndStore(upload));
         lastCommit = lastCommit
                 .thenCompose(_ -> stored)
                 .thenCompose(extents -> term.isOpen(upload.name) ? commit(extents) : completedFuture(false))
@@ -113,13 +116,17 @@ final class Uploader {
                         term.engine);
     }
 
-    private CompletableFuture<ObjectWriter.Written> fill(Upload upload) {
-        // With some slack, so that what has come since it fell due isn't left over for a tiny object.
-        List<UploadBacklog.Share> shares =
-                backlog.nextObject(dueBytes(), dueMillis(), objectBytes + objectBytes / 4, MAX_PIECES);
-        var filler = new Filler(upload.name, shares);
-        return term.repeat(() -> completedFuture(filler.step()))
-                .thenApplyAsync(_ -> filler.writer.finish(), term.bucket.worker())
+    private CompletableFuture<List<Extent>> fillAndStore(Upload upload) {
+        var writer = new ObjectWriter(upload.name, term.bucket);
+        return fill(upload, writer).thenCompose(this::store).whenComplete((_, _) -> writer.release());
+    }
+
+    private CompletableFuture<ObjectWriter.Written> fill(Upload upload, ObjectWriter writer) {
+        List<Share> shares = backlog.nextObject(
+                dueBytes(), dueMillis(), term.bucket.settings().largestObjectBytes(), MAX_PIECES);
+        var left = new ArrayDeque<>(shares);
+        return term.repeat(() -> completedFuture(copySome(left, writer)))
+                .thenApplyAsync(_ -> writer.finish(), term.bucket.worker())
                 .whenCompleteAsync(
                         (written, _) -> {
                             isFilling = false;
@@ -130,7 +137,7 @@ final class Uploader {
                         term.engine);
     }
 
-    private void onFilled(Upload upload, List<UploadBacklog.Share> shares, List<Extent> extents) {
+    private void onFilled(Upload upload, List<Share> shares, List<Extent> extents) {
         term.requireLeading();
         Set<PieceKey> read = new HashSet<>();
         for (Extent extent : extents) {
@@ -139,7 +146,7 @@ final class Uploader {
             upload.bytes += extent.span().sizeBytes();
             upload.oldestMillis = Math.min(upload.oldestMillis, extent.span().firstMillis());
         }
-        for (UploadBacklog.Share share : shares) {
+        for (Share share : shares) {
             if (!read.contains(share.piece())) {
                 // It is damaged here, or was trimmed. It goes to the back of the line, so that it can't keep its class
                 // due.
@@ -179,40 +186,24 @@ final class Uploader {
                         == extent.span().endOffset();
     }
 
-    /** Reads the shares from the disk, which verifies them, into one object. */
-    private final class Filler {
-        final ObjectWriter writer;
-        private final ArrayDeque<UploadBacklog.Share> left;
-
-        Filler(ObjectName name, List<UploadBacklog.Share> shares) {
-            writer = new ObjectWriter(name, term.bucket.settings().blockBytes());
-            left = new ArrayDeque<>(shares);
+    /** One step of filling an object. Returns whether there is more to do. */
+    private boolean copySome(ArrayDeque<Share> left, ObjectWriter writer) {
+        List<Share> step = new ArrayList<>();
+        Share last = null;
+        for (long room = BYTES_PER_STEP; room > 0 && step.size() < PIECES_PER_STEP && !left.isEmpty(); ) {
+            last = left.remove();
+            step.add(new Share(last.piece(), last.fromOffset(), last.toOffset(), Math.min(last.maxBytes(), room)));
+            room -= last.maxBytes();
         }
-
-        /** Returns whether there is more to do. */
-        boolean step() {
-            long bytes = 0;
-            for (int i = 0; i < PIECES_PER_STEP && bytes < BYTES_PER_STEP && !left.isEmpty(); i++) {
-                bytes += copySomeOf(left.remove());
-            }
-            return !left.isEmpty();
-        }
-
-        private long copySomeOf(UploadBacklog.Share share) {
-            long bytes = 0;
-            long offset = share.fromOffset();
-            for (CommittedBatch batch :
-                    LocalBatches.read(term.journal.replica(), share.piece(), offset, share.toOffset(), (int)
-                            Math.min(share.maxBytes(), BYTES_PER_STEP))) {
-                writer.add(share.piece(), batch);
-                bytes += batch.bytes().length();
-                offset = batch.endOffset();
-            }
-            if (bytes > 0 && bytes < share.maxBytes() && offset < share.toOffset()) {
+        if (last != null) {
+            LocalBatches.Copied copied = LocalBatches.copy(term.journal.replica(), step, term.bucket.buffers(), writer)
+                    .getLast();
+            // Only the last can have been cut short for room.
+            if (copied.bytes() > 0 && copied.bytes() < last.maxBytes() && copied.endOffset() < last.toOffset()) {
                 left.addFirst(
-                        new UploadBacklog.Share(share.piece(), offset, share.toOffset(), share.maxBytes() - bytes));
+                        new Share(last.piece(), copied.endOffset(), last.toOffset(), last.maxBytes() - copied.bytes()));
             }
-            return bytes;
         }
+        return !left.isEmpty();
     }
 }

@@ -115,6 +115,38 @@ class BucketServiceTest {
     }
 
     @Test
+    void bothAnswersToAGetGiveTheirBuffersBack() {
+        run(1);
+        bucket.objects().put("key", new byte[] {5});
+        var get = service.checked(service.bucket(), from -> from.get("key", 0, 1).thenApply(ByteBuffer::get));
+        Runnable slowAnswer = inTransit.remove();
+        run(RetryingBucket.SECOND_GET_TICKS);
+        assertThat(get).isCompletedWithValue((byte) 5);
+
+        slowAnswer.run();
+
+        assertThat(service.idleBufferBytes()).isPositive();
+        assertThat(service.takenBufferBytes()).isZero();
+    }
+
+    @Test
+    void aLatePutIsReportedButEndsOnlyOnceItsBytesAreNoLongerRead() {
+        run(1);
+        var put = service.bucket().put("key", List.of(ByteBuffer.wrap(new byte[] {1, 2})));
+        Runnable slowAnswer = inTransit.remove();
+        run(RetryingBucket.DEADLINE_TICKS + 10);
+        assertThat(service.trouble()).get().asString().contains("didn't answer a PUT of key");
+        assertThat(put).isNotDone();
+
+        bucket.inject(Fault.UNAVAILABLE, 1);
+        slowAnswer.run();
+        assertThat(inTransit).as("further tries").isEmpty();
+        service.tick();
+
+        assertThat(put).isCompletedExceptionally();
+    }
+
+    @Test
     void aGetThatIsNeverAnsweredFailsAtItsDeadline() {
         var get = service.bucket().get("key", 0, 1);
         for (int i = 0; i < RetryingBucket.GET_DEADLINE_TICKS; i++) {

@@ -1,5 +1,6 @@
 package quire.feature.tiering.read;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -179,6 +180,11 @@ final class TieredJournal implements ReplicaView {
 
     @Override
     public List<CommittedBatch> read(OffsetRange range, int maxBytes) {
+        throw new AssertionError("the reader of the bucket must not block on the disk");
+    }
+
+    @Override
+    public void scan(List<Wanted> wanted, ByteBuffer scratch, Visitor visitor) {
         throw new AssertionError("the reader of the bucket must not block on the disk");
     }
 

@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.model.entry.BatchView;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -66,6 +67,8 @@ final class LoneLeader {
     final SimulatedBucket bucket;
     final UploadService service;
     boolean commits = true;
+    int mostCallsAtOnce;
+    long mostBufferBytes;
 
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Map<Long, List<CommittedBatch>> batches = new HashMap<>();
@@ -73,11 +76,12 @@ final class LoneLeader {
     private final JournalTiering tiering;
     private final ControlLog log;
     private final Map<String, Long> batchBytesByObject = new HashMap<>();
+    private int callsUnderWay;
     private long appended;
     private long nowMillis = 1;
 
     LoneLeader(int objectBytes, JournalKind kind) {
-        bucket = new SimulatedBucket(new SplittableRandom(1), tasks::add);
+        bucket = new SimulatedBucket(new SplittableRandom(1), this::carry);
         change(new Change.Founded(1));
         var settings = new BucketSettings(ofHours(1).toMillis(), UPLOAD.toMillis(), objectBytes, objectBytes / 64, 0);
         var connection = new BucketService(
@@ -98,8 +102,8 @@ final class LoneLeader {
                         _ -> appended,
                         "earlyEvictions",
                         _ -> List.of(),
-                        "read",
-                        with -> read((OffsetRange) with[0], (int) with[1])));
+                        "scan",
+                        with -> scan((List<?>) with[0], (ReplicaView.Visitor) with[2])));
         log = standIn(
                 ControlLog.class,
                 Map.of(
@@ -130,6 +134,20 @@ final class LoneLeader {
         connection.tick();
         commit(new Payload.EpochStart(EPOCH_ID));
         tiering.tick(log);
+    }
+
+    private void carry(Runnable call) {
+        mostCallsAtOnce = Math.max(mostCallsAtOnce, ++callsUnderWay);
+        tasks.add(() -> {
+            callsUnderWay--;
+            mostBufferBytes = Math.max(mostBufferBytes, service.bucket.takenBufferBytes());
+            call.run();
+        });
+    }
+
+    void forgetPeaks() {
+        mostCallsAtOnce = 0;
+        mostBufferBytes = 0;
     }
 
     private static <T> T standIn(Class<T> type, Map<String, Function<Object[], Object>> methods) {
@@ -180,6 +198,7 @@ final class LoneLeader {
         if (service.unexpectedFailure() != null) {
             throw new AssertionError(service.unexpectedFailure());
         }
+        assertThat(service.bucket.takenBufferBytes()).as("buffers that nothing is using").isZero();
     }
 
     void write(long pieceId, int bodyBytes) {
@@ -192,6 +211,16 @@ final class LoneLeader {
 
     private long bytesEver(long pieceId) {
         return state.partition(pieceId) instanceof PieceView piece ? piece.bytesEver() : 0;
+    }
+
+    private boolean scan(List<?> wanted, ReplicaView.Visitor visitor) {
+        for (int index = 0; index < wanted.size(); index++) {
+            var each = (ReplicaView.Wanted) wanted.get(index);
+            for (CommittedBatch batch : read(each.range(), each.maxBytes())) {
+                visitor.visit(index, BatchView.of(batch));
+            }
+        }
+        return true;
     }
 
     private List<CommittedBatch> read(OffsetRange range, int maxBytes) {

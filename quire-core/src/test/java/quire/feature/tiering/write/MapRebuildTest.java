@@ -12,6 +12,26 @@ class MapRebuildTest {
     private final LoneLeader leader = new LoneLeader(64 << 10, JournalKind.HOT);
 
     @Test
+    void manyDirectoriesAreReadAtOnce() {
+        long piece = leader.createTopic(1, Duration.ofDays(7)).partitionId(0);
+        for (int object = 0; object < 50; object++) {
+            leader.write(piece, 100);
+            leader.runFor(LoneLeader.UPLOAD.plusMinutes(1));
+        }
+        leader.runFor(ofHours(2));
+        leader.tiers()
+                .map()
+                .runs()
+                .forEach(run -> leader.bucket.objects().remove(run.object().key()));
+        leader.forgetPeaks();
+
+        leader.runFor(ofHours(7));
+
+        leader.assertAllIsInTheBucket(piece);
+        assertThat(leader.mostCallsAtOnce).isEqualTo(32);
+    }
+
+    @Test
     void aPartitionWhoseObjectIsGoneKeepsNoOtherFromANewMapAndIsMendedIfTheObjectReturns() {
 
         Topic topic = leader.createTopic(2, Duration.ofDays(7));

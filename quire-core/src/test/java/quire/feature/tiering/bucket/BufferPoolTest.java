@@ -1,0 +1,37 @@
+package quire.feature.tiering.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BufferPoolTest {
+    private final BufferPool pool = new BufferPool(16 << 10);
+
+    @Test
+    void aBufferIsOffTheHeapAndServesAnyRequestOfItsSizeClassAgain() {
+        ByteBuffer first = pool.take(3000);
+        assertThat(first.isDirect()).isTrue();
+        assertThat(pool.take(3000)).isNotSameAs(first);
+
+        pool.giveBack(first.position(7));
+
+        assertThat(pool.take(4096)).isSameAs(first);
+        assertThat(first.position()).isZero();
+        assertThat(first.limit()).isEqualTo(4096);
+    }
+
+    @Test
+    void idleBuffersOfOneSizeMakeRoomForThoseOfAnother() {
+        for (int size = 256; size <= 16 << 10; size *= 2) {
+            int bytes = size;
+            List<ByteBuffer> all =
+                    Stream.generate(() -> pool.take(bytes)).limit((16 << 10) / size).toList();
+            assertThat(pool.takenBytes() + pool.idleBytes()).isEqualTo(16 << 10);
+            all.forEach(pool::giveBack);
+        }
+        assertThat(pool.takenBytes()).isZero();
+    }
+}
