@@ -1,12 +1,12 @@
 package quire.spi;
 
-import quire.model.entry.BatchView;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
 import quire.model.entry.BatchInfo;
+import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;

@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import quire.spi.Buffers;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +21,7 @@ import java.util.function.Supplier;
 import quire.model.WatchedFuture;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
+import quire.spi.Buffers;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;

@@ -1,11 +1,11 @@
 package quire.simulator;
 
-import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import quire.spi.Bucket;
+import quire.spi.Buffers;
 
 /** One process's way to the bucket. What it has sent takes effect even if it ends, but answers wait for its thread. */
 record BucketLink(Bucket bucket, Lane answers, LongSupplier nodeAheadMillis) implements Bucket {

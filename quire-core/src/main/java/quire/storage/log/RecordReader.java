@@ -1,14 +1,14 @@
 package quire.storage.log;
 
-import quire.model.entry.BatchView;
-import java.util.function.Consumer;
-import java.util.Comparator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.model.entry.BatchView;
 import quire.storage.disk.Disk;
 import quire.storage.index.IndexEntry;
 import quire.storage.runtime.StoreCounters;
@@ -71,7 +71,11 @@ public final class RecordReader {
             int length = bytesOf(stretch);
             records.clear();
             try {
-                read(stretch, length <= scratch.limit() ? scratch.slice(0, length) : ByteBuffer.allocate(length), false, records);
+                read(
+                        stretch,
+                        length <= scratch.limit() ? scratch.slice(0, length) : ByteBuffer.allocate(length),
+                        false,
+                        records);
             } catch (IOException unreadable) {
                 return visited;
             }
@@ -143,7 +147,8 @@ public final class RecordReader {
     }
 
     /** Fills a part of the whole, whose position it advances by what it could read. Returns whether that was all. */
-    private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole, boolean announces) throws IOException {
+    private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole, boolean announces)
+            throws IOException {
         counters.readBytes.add(part.remaining());
         try {
             if (announces && part.hasRemaining()) {

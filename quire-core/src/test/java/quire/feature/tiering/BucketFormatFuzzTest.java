@@ -1,9 +1,5 @@
 package quire.feature.tiering;
 
-import quire.feature.tiering.object.Place;
-import quire.spi.ByteRanges;
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.map.MapRun;
@@ -23,8 +21,10 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.object.Place;
 import quire.model.codec.MalformedException;
 import quire.spi.BucketException;
+import quire.spi.ByteRanges;
 
 /**
  * The target of {@code bin/fuzz bucket}. An input is a series of blows, each four bytes: which frame of a sound object, where in
@@ -61,7 +61,8 @@ public class BucketFormatFuzzTest {
     }
 
     private static int refusals(byte[] blows) {
-        return refusals(MESSAGES_FRAMES, Envelope.Kind.MESSAGES, blows) + refusals(MAP_FRAMES, Envelope.Kind.MAP_RUN, blows);
+        return refusals(MESSAGES_FRAMES, Envelope.Kind.MESSAGES, blows)
+                + refusals(MAP_FRAMES, Envelope.Kind.MAP_RUN, blows);
     }
 
     private static Envelope.Sealed map() {
@@ -101,7 +102,8 @@ public class BucketFormatFuzzTest {
     private static List<byte[]> framesOf(Envelope.Sealed sound) {
         var whole = ByteBuffer.allocate(sound.sizeBytes());
         sound.parts().forEach(part -> whole.put(part.duplicate()));
-        ByteRanges ranges = (_, position, length) -> CompletableFuture.completedFuture(whole.slice((int) position, length));
+        ByteRanges ranges =
+                (_, position, length) -> CompletableFuture.completedFuture(whole.slice((int) position, length));
         List<byte[]> frames = new ArrayList<>();
         for (int start = 0, end = Place.CHECKSUM_BYTES; end <= sound.sizeBytes(); end++) {
             if (!new Place(NAME, start, end - start).readFrame(ranges).isCompletedExceptionally()) {
@@ -113,7 +115,8 @@ public class BucketFormatFuzzTest {
     }
 
     private static Envelope.Sealed damage(List<byte[]> sound, Envelope.Kind kind, ByteBuffer blows) {
-        List<ByteBuffer> frames = sound.stream().map(frame -> ByteBuffer.wrap(frame.clone())).toList();
+        List<ByteBuffer> frames =
+                sound.stream().map(frame -> ByteBuffer.wrap(frame.clone())).toList();
         while (blows.remaining() >= BLOW_BYTES) {
             ByteBuffer frame = frames.get(Byte.toUnsignedInt(blows.get()) % frames.size());
             frame.put(Short.toUnsignedInt(blows.getShort()) % frame.remaining(), blows.get());

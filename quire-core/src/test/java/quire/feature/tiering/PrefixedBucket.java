@@ -1,12 +1,12 @@
 package quire.feature.tiering;
 
-import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.feature.tiering.bucket.Failures;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
+import quire.spi.Buffers;
 
 /** The part of a {@link SimulatedBucket} that lies under a prefix. */
 record PrefixedBucket(SimulatedBucket store, String prefix) implements Bucket {

@@ -1,6 +1,5 @@
 package quire.feature.tiering;
 
-import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import quire.feature.tiering.bucket.ClusterRoll;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
+import quire.spi.Buffers;
 
 /** A bucket in memory, for one thread, that misbehaves as it is told to. It is as slow as the executor that carries its calls. */
 public final class SimulatedBucket implements Bucket {

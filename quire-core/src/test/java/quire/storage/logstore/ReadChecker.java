@@ -1,13 +1,12 @@
 package quire.storage.logstore;
 
-import quire.spi.ReplicaView;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.partition.Partition;
+import quire.spi.ReplicaView;
 import quire.storage.Replica;
 
 /** Compares a replica's answers with those of its committed {@link History}. */
@@ -95,7 +95,8 @@ record ReadChecker(Replica replica, History committed) {
         for (List<CommittedBatch> each : scanned) {
             assertEquals(read.size(), each.size());
             for (int i = 0; i < read.size(); i++) {
-                assertArrayEquals(read.get(i).bytes().array(), each.get(i).bytes().array());
+                assertArrayEquals(
+                        read.get(i).bytes().array(), each.get(i).bytes().array());
                 assertEquals(info(read.get(i)), info(each.get(i)));
             }
         }

@@ -20,7 +20,6 @@ import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.write.LocalBatches;
 import quire.model.PieceIds;
 import quire.model.WatchedFuture;
-import quire.model.entry.CommittedBatch;
 import quire.spi.ReplicaView;
 
 /**
@@ -94,7 +93,8 @@ final class PieceCopier {
         }
         do {
             Missing range = begun.remove();
-            var share = new LocalBatches.Share(range.piece(), range.from(), range.to(), Math.min(READ_BYTES, objectBytes));
+            var share =
+                    new LocalBatches.Share(range.piece(), range.from(), range.to(), Math.min(READ_BYTES, objectBytes));
             LocalBatches.Copied copied = LocalBatches.copy(replica, share, bucket.buffers(), writer);
             if (copied.bytes() == 0) {
                 givenUp.add(partitionOf(range));

@@ -1,8 +1,5 @@
 package quire.feature.tiering.bucket;
 
-import java.util.function.Function;
-import quire.spi.ByteRanges;
-import quire.spi.Buffers;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -10,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -21,6 +19,8 @@ import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketHost;
 import quire.spi.BucketSettings;
+import quire.spi.Buffers;
+import quire.spi.ByteRanges;
 import quire.spi.NodeService;
 
 /**

@@ -1,7 +1,5 @@
 package quire.feature.tiering.bucket;
 
-import java.util.function.Consumer;
-import quire.spi.Buffers;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -9,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quire.model.Ticks;
@@ -17,6 +16,7 @@ import quire.model.metadata.Restoration;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
+import quire.spi.Buffers;
 
 /**
  * Gives each call a deadline, and a few tries with random pauses between them. A GET that is slow to answer gets a second beside
@@ -85,7 +85,7 @@ final class RetryingBucket implements Bucket {
                         key,
                         length,
                         () -> holderOf(key).get(key, position, length, buffers),
- buffers::giveBack)
+                        buffers::giveBack)
                 .start();
     }
 
@@ -164,7 +164,12 @@ final class RetryingBucket implements Bucket {
         }
 
         /** @param discard gets an answer that has come too late, or second */
-        Call(BucketTraffic.Request request, String subject, long bytes, Supplier<CompletableFuture<T>> attempt, Consumer<T> discard) {
+        Call(
+                BucketTraffic.Request request,
+                String subject,
+                long bytes,
+                Supplier<CompletableFuture<T>> attempt,
+                Consumer<T> discard) {
             this.discard = discard;
             this.request = request;
             this.subject = subject;

@@ -1,14 +1,12 @@
 package quire.feature.tiering.object;
 
-import quire.model.entry.BatchView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import quire.model.codec.Differences;
 import quire.model.entry.BatchBytes;
-import quire.model.entry.CommittedBatch;
+import quire.model.entry.BatchView;
 
 /**
  * A frame of batches, in rows of {@link Differences}. The first row has the piece's id and birth, the first batch's journal time

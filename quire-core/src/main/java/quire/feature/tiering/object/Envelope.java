@@ -1,18 +1,18 @@
 package quire.feature.tiering.object;
 
-import java.util.zip.CRC32C;
-import quire.spi.Buffers;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import quire.model.WatchedFuture;
 import quire.model.codec.ByteReader;
 import quire.model.codec.Coded;
 import quire.model.codec.NewerFormatException;
 import quire.spi.Bucket;
+import quire.spi.Buffers;
 import quire.spi.ByteRanges;
 
 /**
@@ -132,7 +132,8 @@ public final class Envelope {
                 .put((byte) kind.code())
                 .putInt(root.length())
                 .flip());
-        return new Sealed(root, parts.stream().map(part -> part.duplicate().flip()).toList());
+        return new Sealed(
+                root, parts.stream().map(part -> part.duplicate().flip()).toList());
     }
 
     /** What an object's footer says. */

@@ -1,14 +1,14 @@
 package quire.feature.tiering.object;
 
-import java.util.stream.Stream;
-import quire.model.entry.BatchView;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import quire.model.codec.MalformedException;
+import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
 import quire.spi.Bucket;
 import quire.spi.ByteRanges;
@@ -65,8 +65,9 @@ public final class ObjectReader {
 
     /** All the extent's batches, checked, where they lie in a range that has been downloaded. */
     public static List<BatchView> batchesWithin(Extent extent, Place range, ByteBuffer bytes) {
-        List<Extent> blocks =
-                extent.isBlock() ? List.of(extent) : blocksIn(extent, extent.table().frameWithin(range, bytes));
+        List<Extent> blocks = extent.isBlock()
+                ? List.of(extent)
+                : blocksIn(extent, extent.table().frameWithin(range, bytes));
         return decode(blocks, range, bytes).toList();
     }
 

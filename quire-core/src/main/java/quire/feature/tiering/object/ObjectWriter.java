@@ -1,13 +1,13 @@
 package quire.feature.tiering.object;
 
-import quire.model.entry.BatchView;
-import quire.spi.Buffers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.BucketService;
+import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
+import quire.spi.Buffers;
 
 /**
  * Builds one object of messages from batches that come in the order of their pieces and offsets.

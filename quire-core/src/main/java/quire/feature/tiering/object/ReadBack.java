@@ -1,6 +1,5 @@
 package quire.feature.tiering.object;
 
-import quire.feature.tiering.bucket.AtOnce;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.BucketService;
 import quire.spi.Bucket;
 
@@ -63,7 +63,8 @@ public record ReadBack(BucketService service, Bucket bucket) {
         for (List<Extent> some : inGets(extents)) {
             Extent first = some.getFirst();
             done = done.thenCompose(_ -> first.place().length() > getBytes() && !first.isBlock()
-                    ? service.checked(bucket, from -> new ObjectReader(from).blocks(first)).thenCompose(this::extents)
+                    ? service.checked(bucket, from -> new ObjectReader(from).blocks(first))
+                            .thenCompose(this::extents)
                     : service.checked(bucket, from -> new ObjectReader(from).checkAdjacent(some)));
         }
         return done;

@@ -1,8 +1,7 @@
 package quire.feature.tiering.object;
 
-import quire.model.entry.BatchView;
 import quire.model.entry.BatchInfo;
-import quire.model.entry.BatchBytes;
+import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
 
 /**

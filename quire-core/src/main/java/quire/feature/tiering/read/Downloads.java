@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.map.MapNode;
@@ -13,8 +12,8 @@ import quire.feature.tiering.object.Place;
 import quire.model.FairQueue;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
-import quire.spi.ByteRanges;
 import quire.spi.BucketException;
+import quire.spi.ByteRanges;
 
 /** Gives tenants their turns at the bucket, and bounds the requests and bytes that are under way. */
 final class Downloads {
@@ -63,7 +62,8 @@ final class Downloads {
      * @param reader a tenant's readers take turns too
      * @param read makes one GET, checks what comes, and copies what it keeps of that
      */
-    <T> CompletableFuture<T> run(String tenant, Object reader, int bytes, Function<ByteRanges, CompletableFuture<T>> read) {
+    <T> CompletableFuture<T> run(
+            String tenant, Object reader, int bytes, Function<ByteRanges, CompletableFuture<T>> read) {
         var job = new Job<>(tenant, bytes, tick, read, new WatchedFuture<>());
         waiting.add(tenant, reader, job, Math.max(MIN_COST, bytes));
         startWaiting();

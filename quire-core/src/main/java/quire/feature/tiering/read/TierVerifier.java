@@ -135,8 +135,7 @@ public final class TierVerifier {
                                         TENANT,
                                         this,
                                         part.place().length(),
-                                        bucket -> new ObjectReader(bucket)
-                                                .checkAdjacent(List.of(part))))
+                                        bucket -> new ObjectReader(bucket).checkAdjacent(List.of(part))))
                                 .toArray(CompletableFuture[]::new)))
                 .exceptionallyCompose(
                         failure -> noteLoss(piece, from, extent.span().endOffset(), failure)));

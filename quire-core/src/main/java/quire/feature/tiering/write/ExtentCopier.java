@@ -1,27 +1,22 @@
 package quire.feature.tiering.write;
 
-import quire.model.entry.BatchView;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
 import static quire.model.WatchedFuture.completedFuture;
 
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
-import quire.feature.tiering.object.PieceKey;
 import quire.model.WatchedFuture;
-import quire.model.entry.CommittedBatch;
+import quire.model.entry.BatchView;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
 
@@ -141,8 +136,7 @@ final class ExtentCopier {
         if (missing.contains(extent.place().object())) {
             return completedFuture(copyLocally(extent));
         }
-        return prefetch
-                .read(extent, offset)
+        return prefetch.read(extent, offset)
                 .thenCompose(batches -> batches.isEmpty() ? readAlone(extent) : completedFuture(batches))
                 .thenApplyAsync(
                         batches -> {

@@ -72,7 +72,7 @@ final class ExtentPrefetch {
     ExtentPrefetch(BucketService service, Predicate<ObjectName> isMissing, Predicate<ObjectName> mayFail) {
         this.service = service;
         this.isMissing = isMissing;
-this.mayFail = mayFail;
+        this.mayFail = mayFail;
         this.getBytes = new ReadBack(service).getBytes();
         this.loan = new Loan(service.bucket(), service.buffers());
     }
@@ -92,13 +92,14 @@ this.mayFail = mayFail;
                         wanted.stream().filter(this::isLarge).toList(),
                         GETS_AT_ONCE,
                         service.worker(),
-                        large -> butForAnOutage(large.place(), new ObjectReader(service.bucket())
-                                .blocks(large)
-                                .thenAccept(found -> blocks.put(large, found))))
-                .thenRun(() -> wanted.forEach(whole -> (isLarge(whole)
-                                ? blocks.getOrDefault(whole, List.of())
-                                : List.of(whole))
-                        .forEach(part -> ahead.add(new Part(whole, part)))));
+                        large -> butForAnOutage(
+                                large.place(),
+                                new ObjectReader(service.bucket())
+                                        .blocks(large)
+                                        .thenAccept(found -> blocks.put(large, found))))
+                .thenRun(() -> wanted.forEach(
+                        whole -> (isLarge(whole) ? blocks.getOrDefault(whole, List.of()) : List.of(whole))
+                                .forEach(part -> ahead.add(new Part(whole, part)))));
     }
 
     private boolean isLarge(Extent extent) {
@@ -106,8 +107,9 @@ this.mayFail = mayFail;
     }
 
     private CompletableFuture<Void> butForAnOutage(Place place, CompletableFuture<Void> read) {
-        return read.exceptionallyCompose(failure ->
-                Failures.isUnavailable(failure) && !mayFail.test(place.object()) ? WatchedFuture.failedFuture(failure) : completedFuture(null));
+        return read.exceptionallyCompose(failure -> Failures.isUnavailable(failure) && !mayFail.test(place.object())
+                ? WatchedFuture.failedFuture(failure)
+                : completedFuture(null));
     }
 
     /** Some checked batches, from the one that holds the offset, or none. They last until the next call. */
@@ -148,7 +150,8 @@ this.mayFail = mayFail;
                         .toList(),
                 GETS_AT_ONCE,
                 service.worker(),
-                download -> butForAnOutage(download.range, download.range.download(loan).thenAccept(bytes -> download.bytes = bytes)));
+                download -> butForAnOutage(
+                        download.range, download.range.download(loan).thenAccept(bytes -> download.bytes = bytes)));
     }
 
     private List<Download> planRound() {

@@ -1,14 +1,12 @@
 package quire.feature.tiering.write;
 
-import java.util.ArrayList;
-import quire.spi.Buffers;
-import quire.feature.tiering.object.ObjectWriter;
 import java.nio.ByteBuffer;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
 import quire.model.OffsetRange;
-import quire.model.entry.CommittedBatch;
+import quire.spi.Buffers;
 import quire.spi.ReplicaView;
 
 /** Copies pieces from this node's disk, which verifies them, into an object. */
@@ -42,7 +40,9 @@ public final class LocalBatches {
                 PieceKey piece = shares.get(index).piece;
                 if (piece.in(replica.state()) != null) {
                     writer.add(piece, batch);
-                    copied.set(index, new Copied(copied.get(index).bytes + batch.info().sizeBytes(), batch.endOffset()));
+                    copied.set(
+                            index,
+                            new Copied(copied.get(index).bytes + batch.info().sizeBytes(), batch.endOffset()));
                 }
             });
         } finally {

@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.feature.tiering.bucket.AtOnce;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;

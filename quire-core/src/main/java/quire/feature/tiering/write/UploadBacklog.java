@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.feature.tiering.write.LocalBatches.Share;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
+import quire.feature.tiering.write.LocalBatches.Share;
 import quire.model.PieceIds;
 import quire.model.Ticks;
 import quire.model.entry.BatchBytes;

@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.feature.tiering.write.LocalBatches.Share;
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.ArrayDeque;
@@ -14,8 +13,8 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.TierEntry;
+import quire.feature.tiering.write.LocalBatches.Share;
 import quire.model.Ticks;
-import quire.model.entry.CommittedBatch;
 
 /**
  * Copies a journal's committed batches into objects. It fills one object at a time. Several may be on their way to the bucket, and
@@ -98,8 +97,7 @@ final class Uploader {
         inFlight.add(upload);
         isFilling = true;
         // The slot is free again before the commit, so a journal that can't commit holds up no other.
-        CompletableFuture<List<Extent>> stored =
-                term.service.uploads.run(() -> fillAndStore(upload));
+        CompletableFuture<List<Extent>> stored = term.service.uploads.run(() -> fillAndStore(upload));
         lastCommit = lastCommit
                 .thenCompose(_ -> stored)
                 .thenCompose(extents -> term.isOpen(upload.name) ? commit(extents) : completedFuture(false))

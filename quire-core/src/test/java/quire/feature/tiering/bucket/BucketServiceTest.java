@@ -118,7 +118,8 @@ class BucketServiceTest {
     void bothAnswersToAGetGiveTheirBuffersBack() {
         run(1);
         bucket.objects().put("key", new byte[] {5});
-        var get = service.checked(service.bucket(), from -> from.get("key", 0, 1).thenApply(ByteBuffer::get));
+        var get =
+                service.checked(service.bucket(), from -> from.get("key", 0, 1).thenApply(ByteBuffer::get));
         Runnable slowAnswer = inTransit.remove();
         run(RetryingBucket.SECOND_GET_TICKS);
         assertThat(get).isCompletedWithValue((byte) 5);

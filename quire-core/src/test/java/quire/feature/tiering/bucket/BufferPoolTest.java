@@ -27,8 +27,9 @@ class BufferPoolTest {
     void idleBuffersOfOneSizeMakeRoomForThoseOfAnother() {
         for (int size = 256; size <= 16 << 10; size *= 2) {
             int bytes = size;
-            List<ByteBuffer> all =
-                    Stream.generate(() -> pool.take(bytes)).limit((16 << 10) / size).toList();
+            List<ByteBuffer> all = Stream.generate(() -> pool.take(bytes))
+                    .limit((16 << 10) / size)
+                    .toList();
             assertThat(pool.takenBytes() + pool.idleBytes()).isEqualTo(16 << 10);
             all.forEach(pool::giveBack);
         }

@@ -1,9 +1,9 @@
 package quire.feature.tiering.read;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.model.entry.BatchView;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -32,6 +31,7 @@ import quire.model.Headroom;
 import quire.model.OffsetRange;
 import quire.model.Outcome;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
@@ -198,7 +198,9 @@ final class LoneLeader {
         if (service.unexpectedFailure() != null) {
             throw new AssertionError(service.unexpectedFailure());
         }
-        assertThat(service.bucket.takenBufferBytes()).as("buffers that nothing is using").isZero();
+        assertThat(service.bucket.takenBufferBytes())
+                .as("buffers that nothing is using")
+                .isZero();
     }
 
     void write(long pieceId, int bodyBytes) {
