@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PacedLoop extends SingleThreadIoEventLoop {
     /** Other loops may add tasks as fast as they are run, and the sockets must still be read. */
-    private static final long TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** Ready sockets and tasks. A lone client that waits for each reply makes fewer, so it meets no rests. */
     static final int EVENTS_OF_A_BUSY_TURN = 4;

@@ -136,7 +136,7 @@ final class EngineHost implements Host {
         this.receiver =
                 new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fatalErrors);
         this.links =
-                new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
+                new PeerLinks(loop, plan.hotLoops(), self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
         links.greeter().hearOf(controllersFile.known());
         Settings settings = config.settings();

@@ -7,7 +7,7 @@ import quire.node.config.Settings;
  * How many event loops a node has, and whether they rest. It is chosen once, from the node's cores:
  * journal/decisions/a-thread-for-every-loop.md.
  */
-record ThreadPlan(int clientLoops, Duration busyTurn) {
+record ThreadPlan(int clientLoops, int hotLoops, Duration busyTurn) {
     /** With no more, the node's threads wait for cores anyway, and a rest gives those to threads that have work. */
     private static final int SCARCE_CORES = 2;
 
@@ -26,6 +26,6 @@ record ThreadPlan(int clientLoops, Duration busyTurn) {
             turnMicros = ownCores <= SCARCE_CORES ? SCARCE_TURN_MICROS : 0;
         }
         return new ThreadPlan(
-                clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4), Duration.ofNanos(1000L * turnMicros));
+                clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4), Math.clamp((ownCores + 1) / 4, 1, 4), Duration.ofNanos(1000L * turnMicros));
     }
 }

@@ -5,8 +5,8 @@ import io.netty.channel.EventLoop;
 import java.util.function.Consumer;
 
 /**
- * The loop that has the hot journals' connections, once they have been greeted. Their system calls, TLS and decoding are a
- * third of a busy engine's work.
+ * A loop for hot journals' connections, once they have been greeted. Their system calls, TLS, encoding and decoding would be half
+ * of a busy engine's work.
  */
 final class HotLoop {
     /** A connection is read no further until the engine has had this much. */
@@ -33,6 +33,10 @@ final class HotLoop {
 
         private Relay(Channel channel) {
             this.channel = channel;
+        }
+
+        HotLoop owner() {
+            return HotLoop.this;
         }
 
         void pass(int bytes, Runnable delivery) {

@@ -4,7 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.Message;
 import quire.model.metadata.Address;
@@ -29,6 +33,11 @@ final class Link {
     private Shaper.@Nullable Outlet outlet;
     private @Nullable Member peer;
     private @Nullable ByteBuf pending;
+
+    /** What a hot link has pending instead. Its connection's loop encodes them, so that the engine doesn't copy their batches. */
+    private List<Message> unencoded = new ArrayList<>();
+
+    private int unencodedBytes;
     private @Nullable Address dialledAt;
     private boolean dialling;
 
@@ -62,36 +71,73 @@ final class Link {
         if (expectedBytes >= FLUSH_BYTES) {
             flush();
         }
+        if (pendingBytes() == 0) {
+            links.flushSoon(this);
+        }
+        if (lane == Message.Lane.HOT) {
+            unencoded.add(message);
+            unencodedBytes += expectedBytes;
+        } else {
+            encode(message, expectedBytes);
+        }
+        if (pendingBytes() >= FLUSH_BYTES) {
+            flush();
+        }
+    }
+
+    private void encode(Message message, int expectedBytes) {
         if (pending == null) {
             pending = links.buffers().take(expectedBytes + (expectedBytes < FLUSH_BYTES ? usualBytes : 0));
-            links.flushSoon(this);
         }
         pending.ensureWritable(expectedBytes);
         links.frames().write(out -> MessageCodec.write(message, out), pending);
-        if (pending.readableBytes() >= FLUSH_BYTES) {
-            flush();
-        }
+    }
+
+    private int pendingBytes() {
+        return pending == null ? unencodedBytes : pending.readableBytes();
     }
 
     private boolean hasRoom() {
         if (channel != null && !isMoving) {
             return channel.isWritable() && (outlet == null || outlet.hasRoom());
         }
-        return (dialling || channel != null) && (pending == null || pending.readableBytes() < MAX_BYTES_WHILE_DIALLING);
+        return (dialling || channel != null) && pendingBytes() < MAX_BYTES_WHILE_DIALLING;
     }
 
     void flush() {
-        if (channel != null && !isMoving && pending != null) {
-            ByteBuf frames = pending;
-            usualBytes = Math.clamp(frames.readableBytes(), usualBytes - usualBytes / 16, FLUSH_BYTES);
-            pending = null;
-            backlog.onSent(frames.readableBytes());
-            if (outlet == null) {
-                channel.writeAndFlush(frames, channel.voidPromise());
-            } else {
-                outlet.write(frames);
-            }
+        int bytes = pendingBytes();
+        if (channel == null || isMoving || bytes == 0) {
+            return;
         }
+        backlog.onSent(bytes);
+        if (pending == null) {
+            Objects.requireNonNull(outlet).write(bytes, takeUnencoded(channel));
+            return;
+        }
+        ByteBuf frames = pending;
+        pending = null;
+        usualBytes = Math.clamp(bytes, usualBytes - usualBytes / 16, FLUSH_BYTES);
+        if (outlet == null) {
+            channel.writeAndFlush(frames, channel.voidPromise());
+        } else {
+            outlet.write(frames);
+        }
+    }
+
+    /** A provisional connection has stayed on the engine's loop. */
+    private Supplier<ByteBuf> takeUnencoded(Channel to) {
+        boolean isHere = to.eventLoop().inEventLoop();
+        Frames frames = isHere ? links.frames() : links.hotLoop(node).frames;
+        FrameBuffers buffers = isHere ? links.buffers() : links.hotLoop(node).buffers;
+        List<Message> messages = unencoded;
+        int bytes = unencodedBytes;
+        unencoded = new ArrayList<>();
+        unencodedBytes = 0;
+        return () -> {
+            ByteBuf out = buffers.take(bytes);
+            messages.forEach(message -> frames.write(body -> MessageCodec.write(message, body), out));
+            return out;
+        };
     }
 
     void tick() {
@@ -211,6 +257,8 @@ final class Link {
     }
 
     private void discardPending() {
+        unencoded.clear();
+        unencodedBytes = 0;
         if (pending != null) {
             pending.release();
             pending = null;

@@ -93,7 +93,7 @@ public final class PeerLinks implements Network {
     }
 
     private final PacedLoop loop;
-    private final HotLoop hotLoop;
+    private final HotLoops hotLoops;
     private final Member self;
     private final Map<Integer, Address> seeds;
     private final Sockets sockets;
@@ -116,6 +116,7 @@ public final class PeerLinks implements Network {
     /** @param seeds the nodes whose addresses are known before any metadata is */
     public PeerLinks(
             PacedLoop loop,
+            int hotLoopCount,
             Member self,
             Address address,
             String bindHost,
@@ -123,7 +124,7 @@ public final class PeerLinks implements Network {
             Map<Integer, Address> seeds,
             Receiver receiver) {
         this.loop = loop;
-        this.hotLoop = new HotLoop(loop.newHelper("hot-links"), loop);
+        this.hotLoops = new HotLoops(loop, hotLoopCount);
         this.self = self;
         this.seeds = Map.copyOf(seeds);
 
@@ -349,8 +350,8 @@ public final class PeerLinks implements Network {
         });
     }
 
-    HotLoop hotLoop() {
-        return hotLoop;
+    HotLoop hotLoop(int node) {
+        return hotLoops.of(node);
     }
 
     Shaper shaper() {
@@ -363,7 +364,7 @@ public final class PeerLinks implements Network {
 
     /** To other nodes, since this one started. Any thread may call it. */
     public long sentBytes() {
-        return frames.writtenBytes();
+        return frames.writtenBytes() + hotLoops.sentBytes();
     }
 
     FrameBuffers buffers() {

@@ -86,7 +86,7 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
-        Frames frames = relay == null ? links.frames() : links.hotLoop().frames;
+        Frames frames = relay == null ? links.frames() : relay.owner().frames;
         try {
             while (context.channel().isOpen() && in.isReadable()) {
                 int maxBytes = peer == null ? MAX_GREETING_BYTES : MessageCodec.MAX_BYTES;
@@ -108,7 +108,7 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     private ByteBuf gather(ByteBuf in, int maxBytes) {
         int missing = Frames.missingBytes(partial, maxBytes);
         if (partial.writableBytes() < missing && partial.capacity() < MOST_RESERVED_BYTES) {
-            FrameBuffers buffers = relay == null ? links.buffers() : links.hotLoop().buffers;
+            FrameBuffers buffers = relay == null ? links.buffers() : relay.owner().buffers;
             ByteBuf larger = buffers.take(Math.min(partial.readableBytes() + missing, MOST_RESERVED_BYTES));
             larger.writeBytes(partial);
             dropPartial();
@@ -133,18 +133,18 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
             Greeting greeting = Greeting.read(body);
             peer = greeting.from();
             hearing = onGreeting.apply(context.channel(), greeting);
-            settle(context.channel(), greeting.lane());
+            settle(context.channel(), greeting);
         } else if (hearing != Hearing.NOTHING) {
             deliver(peer, body);
         }
     }
 
     /** A provisional connection stays, since closing it must take effect at once. */
-    private void settle(Channel channel, Message.Lane lane) {
-        if (lane == Message.Lane.HOT
+    private void settle(Channel channel, Greeting greeting) {
+        if (greeting.lane() == Message.Lane.HOT
                 && hearing == Hearing.EVERYTHING
                 && !links.greeter().isProvisional(channel)) {
-            links.hotLoop().takeOver(channel, opened -> relay = opened, () -> settled.complete(null));
+            links.hotLoop(greeting.from().node()).takeOver(channel, opened -> relay = opened, () -> settled.complete(null));
         } else {
             settled.complete(null);
         }

@@ -49,6 +49,9 @@ public final class Sockets {
 
     private static final WriteBufferWaterMark QUEUED_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
+    /** It is still in the processor's cache when it is decrypted and decoded. */
+    private static final int MOST_READ_BYTES = 128 << 10;
+
     private static final int CONGESTION_NAME_BYTES = 16;
     private static final RawUnixChannelOption TCP_CONGESTION =
             new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, CONGESTION_NAME_BYTES);
@@ -143,7 +146,7 @@ public final class Sockets {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 1 << 20));
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MOST_READ_BYTES));
         if (channel instanceof EpollSocketChannel) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
             channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);

@@ -145,7 +145,7 @@ class BlankNodeTest {
             this.clusterId = clusterId;
             self = new Member(id, peers.size() + 1, 0);
             Address address = controllers.getOrDefault(id, freeAddress());
-            links = new PeerLinks(loop, self, address, "127.0.0.1", null, controllers, this);
+            links = new PeerLinks(loop, 1, self, address, "127.0.0.1", null, controllers, this);
             peers.add(this);
             links.listen();
             for (int node : knocksAt) {

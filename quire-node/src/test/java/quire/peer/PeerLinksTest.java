@@ -396,7 +396,7 @@ class PeerLinksTest {
         Peer(int id, long incarnation, long clusterId, Address address) throws IOException {
             this.clusterId = clusterId;
             this.links =
-                    new PeerLinks(loop, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
+                    new PeerLinks(loop, 2, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
         }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
@@ -17,12 +18,18 @@ import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.security.Audit;
 import quire.security.Tls;
 
-/** Netty's TLS, kept within a {@link RecordBudget}, and made to hold little for a stranger and to say little about one. */
+/**
+ * Netty's TLS, kept within a {@link RecordBudget}, and made to hold little for a stranger and to say little about one.
+ *
+ * <p>Once the caller is known, BoringSSL gets its data from a {@link RecordDecrypter} and a {@link RecordEncrypter}. Netty's own way
+ * copies each byte once more, and takes a buffer and a trip along the pipeline for every record.
+ */
 public final class TlsHandler extends SslHandler {
     private static final Logger LOG = LoggerFactory.getLogger(TlsHandler.class);
     private static final int CLOSE_NOTIFY_MILLIS = 100;
@@ -33,6 +40,11 @@ public final class TlsHandler extends SslHandler {
     private final RecordBudget budget;
     private int dataBytes;
     private boolean failed;
+    private @Nullable RecordDecrypter decrypter;
+    private @Nullable RecordEncrypter encrypter;
+
+    /** The last that went Netty's way, which no later one may overtake. */
+    private @Nullable ChannelPromise lastWrite;
 
     TlsHandler(SSLEngine engine, Executor work, PortKind kind, BooleanSupplier isKnown) {
         super(engine, task -> work.execute(() -> runLimited(task)));
@@ -96,6 +108,91 @@ public final class TlsHandler extends SslHandler {
         super.handlerAdded(context);
     }
 
+    private boolean mayBypassNetty() {
+        return engine() instanceof ReferenceCountedOpenSslEngine
+                && handshakeFuture().isSuccess()
+                && isKnown.getAsBoolean()
+                && !failed;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        if (decrypter == null && mayBypassNetty() && actualReadableBytes() == 0) {
+            decrypter = new RecordDecrypter(engine(), budget);
+            dataBytes = 0;
+        }
+        if (decrypter == null) {
+            super.channelRead(context, message);
+            return;
+        }
+        ByteBuf in = (ByteBuf) message;
+        try {
+            if (!failed && !engine().isInboundDone()) {
+                decrypter.decrypt(context, in);
+                if (engine().isInboundDone()) {
+                    super.flush(context); // The answer to its goodbye.
+                }
+            }
+        } catch (SSLException | RuntimeException e) {
+            failed = true;
+            throw e;
+        } finally {
+            in.release();
+        }
+    }
+
+    /** A read that brought only part of a record is followed by another. Netty would take every read for such a one. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        if (decrypter == null) {
+            super.channelReadComplete(context);
+            return;
+        }
+        if (dataBytes == 0 && !context.channel().config().isAutoRead()) {
+            context.read();
+        }
+        dataBytes = 0;
+        context.fireChannelReadComplete();
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) throws Exception {
+        if (encrypter == null && mayBypassNetty() && (lastWrite == null || lastWrite.isDone())) {
+            encrypter = new RecordEncrypter(engine());
+            lastWrite = null;
+        }
+        if (encrypter == null) {
+            lastWrite = promise.unvoid();
+            super.write(context, message, lastWrite);
+        } else {
+            encrypter.add((ByteBuf) message, promise);
+        }
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) throws Exception {
+        if (encrypter == null || encrypter.isEmpty()) {
+            super.flush(context);
+        } else {
+            encrypter.flush(context);
+        }
+    }
+
+    @Override
+    public void handlerRemoved0(ChannelHandlerContext context) throws Exception {
+        if (decrypter != null) {
+            decrypter.release();
+        }
+        dropUnflushed();
+        super.handlerRemoved0(context);
+    }
+
+    private void dropUnflushed() {
+        if (encrypter != null && !encrypter.isEmpty()) {
+            encrypter.fail(new ClosedChannelException());
+        }
+    }
+
     /** Netty calls this for each whole record, and once more for a part of one. */
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws SSLException {
@@ -127,6 +224,7 @@ public final class TlsHandler extends SslHandler {
     /** Links count on a close to take effect at once, and their frames already show truncation. */
     @Override
     public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+        dropUnflushed();
         if (betweenNodes) {
             context.close(promise);
         } else {

@@ -5,11 +5,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Writes a node's bulk bytes as its {@link SendBudget} allows, in slices that take no account of frames. Only for the loop. */
 public final class Shaper {
@@ -23,29 +23,44 @@ public final class Shaper {
     public final class Outlet {
         private final Channel channel;
         private final SendBudget.Flow flow;
-        private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
+        private final ShapedWrites writes;
+        private long givenBytes;
         private long bytesSinceProbe;
 
         private Outlet(int node, Channel channel) {
             this.channel = channel;
+            this.writes = new ShapedWrites(channel);
             this.flow = budget.addFlow(node, System.nanoTime());
         }
 
+        /** For their turn, or for the connection's loop. */
         public long waitingBytes() {
-            return flow.waitingBytes;
+            return givenBytes - writes.writtenBytes();
         }
 
         public boolean hasRoom() {
-            return flow.waitingBytes < MAX_WAITING_BYTES;
+            return waitingBytes() < MAX_WAITING_BYTES;
         }
 
+        /** For a connection on the shaper's own loop. */
         public void write(ByteBuf frames) {
+            write(frames.readableBytes(), frames::retain);
+            frames.release();
+        }
+
+        /**
+         * The connection must be on the loop that keeps it.
+         *
+         * @param bytes about how many the frames will have, and more than 0
+         * @param frames is called on that loop, unless the connection has closed
+         */
+        public void write(int bytes, Supplier<ByteBuf> frames) {
             if (!channel.isOpen()) {
-                frames.release();
                 return;
             }
-            buffers.add(frames);
-            flow.waitingBytes += frames.readableBytes();
+            onItsLoop(() -> writes.add(bytes, frames));
+            givenBytes += bytes;
+            flow.waitingBytes += bytes;
             if (!isScheduled) {
                 // Later in this turn, so that quiet journals' messages go first.
                 isScheduled = true;
@@ -57,19 +72,22 @@ public final class Shaper {
             if (flow.waitingBytes == 0 || flow.grantedBytes == 0) {
                 return;
             }
-            for (long left = flow.grantedBytes; left > 0; ) {
-                ByteBuf first = buffers.element();
-                ByteBuf slice = first.readableBytes() <= left ? buffers.remove() : first.readRetainedSlice((int) left);
-                left -= slice.readableBytes();
-                channel.write(slice, channel.voidPromise());
+            long grantedBytes = flow.grantedBytes;
+            flow.waitingBytes -= grantedBytes;
+            bytesSinceProbe += grantedBytes;
+            onItsLoop(() -> writes.write(grantedBytes));
+        }
+
+        private void onItsLoop(Runnable task) {
+            if (channel.eventLoop().inEventLoop()) {
+                task.run();
+            } else {
+                channel.eventLoop().execute(task);
             }
-            flow.waitingBytes -= flow.grantedBytes;
-            bytesSinceProbe += flow.grantedBytes;
-            channel.flush();
         }
 
         private void close() {
-            buffers.forEach(ByteBuf::release);
+            onItsLoop(writes::discard);
             outlets.remove(this);
             budget.removeFlow(flow);
         }
