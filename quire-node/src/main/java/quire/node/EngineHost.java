@@ -135,8 +135,8 @@ final class EngineHost implements Host {
         int eraAtStart = positionFile.read(store.clusterId()).era();
         this.receiver =
                 new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fatalErrors);
-        this.links =
-                new PeerLinks(loop, plan.hotLoops(), self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
+        this.links = new PeerLinks(
+                loop, plan.hotLoops(), self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
         links.greeter().hearOf(controllersFile.known());
         Settings settings = config.settings();

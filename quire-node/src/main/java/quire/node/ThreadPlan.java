@@ -26,6 +26,8 @@ record ThreadPlan(int clientLoops, int hotLoops, Duration busyTurn) {
             turnMicros = ownCores <= SCARCE_CORES ? SCARCE_TURN_MICROS : 0;
         }
         return new ThreadPlan(
-                clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4), Math.clamp((ownCores + 1) / 4, 1, 4), Duration.ofNanos(1000L * turnMicros));
+                clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4),
+                Math.clamp((ownCores + 1) / 4, 1, 4),
+                Duration.ofNanos(1000L * turnMicros));
     }
 }

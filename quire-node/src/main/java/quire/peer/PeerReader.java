@@ -144,7 +144,8 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
         if (greeting.lane() == Message.Lane.HOT
                 && hearing == Hearing.EVERYTHING
                 && !links.greeter().isProvisional(channel)) {
-            links.hotLoop(greeting.from().node()).takeOver(channel, opened -> relay = opened, () -> settled.complete(null));
+            links.hotLoop(greeting.from().node())
+                    .takeOver(channel, opened -> relay = opened, () -> settled.complete(null));
         } else {
             settled.complete(null);
         }

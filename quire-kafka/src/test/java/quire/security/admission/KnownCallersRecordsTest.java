@@ -114,7 +114,8 @@ class KnownCallersRecordsTest {
     void aReplyInPiecesTakesOneRecord() throws Exception {
         connect("TLSv1.3");
 
-        server.writeOutbound(allocator.directBuffer().writeZero(60), allocator.directBuffer().writeZero(5000));
+        server.writeOutbound(
+                allocator.directBuffer().writeZero(60), allocator.directBuffer().writeZero(5000));
         exchange();
 
         assertThat(client.inboundMessages()).hasSize(1);
