@@ -3,21 +3,19 @@
 Nodes that share an address take themselves for crowded, and serve all clients on one thread. So each has its own.
 """
 
-import base64
 import os
 import re
 import signal
-import ssl
 import subprocess
 import sys
 import time
-import urllib.request
 from collections import Counter
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 from failover.cluster import until
 
 from .nodes import ROOT, PinnedCluster, is_listening
+from .operators import Operator
 
 DOOR_SOURCE = "127.0.0.2"
 
@@ -54,10 +52,7 @@ class Machines(PinnedCluster):
     def prepare(self, tenants, hot_tenants):
         self.tenants, self.hot_tenants = tenants, hot_tenants
         self.fleet("prepare", *map(self.address, self.nodes()))
-        trust = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.security / "ca.pem"))
-        self.http = urllib.request.build_opener(urllib.request.ProxyHandler({}), trust)
-        login = re.search(r'username="(.*?)" +password="(.*?)"', (self.folder / "login").read_text())
-        self.authorization = "Basic " + base64.b64encode(":".join(login.groups()).encode()).decode()
+        self.operator = Operator(self.folder)
 
     def settings(self):
         own = [word for key, value in self.own_settings.items() for word in ("--set", f"{key}={value}")]
@@ -73,15 +68,13 @@ class Machines(PinnedCluster):
         if self.secure:
             self.fleet("tenants")
 
-    def fetch(self, url, headers=None):
-        """The body of the answer, or None if there is no good one."""
-        with suppress(OSError), self.http.open(urllib.request.Request(url, headers=headers or {}), timeout=10) as answer:
-            return answer.read()
+    def fetch(self, url):
+        return self.operator.fetch(url, logs_in=False)
 
     def ask(self, node, path):
         if not self.secure:
             return super().ask(node, path)
-        return self.fetch(f"https://{self.host(node)}:{self.port(node) + 3}{path}", {"Authorization": self.authorization})
+        return self.operator.fetch(f"https://{self.host(node)}:{self.port(node) + 3}{path}")
 
     def metrics(self):
         """Each of Quire's series, summed over the nodes, and the time."""
