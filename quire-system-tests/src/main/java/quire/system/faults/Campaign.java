@@ -24,6 +24,7 @@ import quire.system.recorder.Recorder;
 /** Injects faults one after another under a recorder's load, letting the cluster recover fully between them. */
 final class Campaign {
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+    private static final long LONGEST_BACKLOG_MICROS = 3_000_000;
     private static final int TRIES_TO_HIT_A_MOVE = 5;
 
     private final Testbed testbed;
@@ -121,6 +122,11 @@ final class Campaign {
         cluster.awaitReady();
         long ready = history.now();
         Await.until("all partitions still take writes", RECOVERY_LIMIT, () -> recorder.hasWrittenSince(ready));
+        // What an outage left queued in a client would otherwise count as the next fault's stall.
+        Await.until(
+                "the writers have worked off their backlogs",
+                RECOVERY_LIMIT,
+                () -> recorder.hasWrittenSince(history.now() - LONGEST_BACKLOG_MICROS));
     }
 
     private void restartCrashedNodes() {
