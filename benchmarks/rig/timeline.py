@@ -17,7 +17,7 @@ from .operators import Operator
 
 EVERY_SECONDS = 2
 CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-SERIES = re.compile(r"^((?:jvm_gc_seconds|quire_(?:ack_latency|flush_latency|appended_messages|in_sync_changes|takeovers))\S*) (\S+)$", re.MULTILINE)
+SERIES = re.compile(r"^((?:jvm_gc_seconds|quire_(?:ack_latency|flush_latency|appended_messages|in_sync_changes|takeovers)).*) (\S+)$", re.MULTILINE)
 LAST_MACHINES = 3
 
 
