@@ -20,6 +20,8 @@ On three nodes with disks of 200 MB, a table of 7,500 keys and 30 MB was cleaned
 
 - Steps through messages that are all live took three quarters of the room each. A store gets freed bytes back late, so in the simulator they made a scarce disk full. They now take half of that, and wait while there is no room for a whole copy.
 - That wait first applied to every step through uncleaned messages. On real nodes, whose disks were full, the table then stayed at 32,400 messages. A step that frees an eighth or more no longer waits.
+- That wait compared with the 1 MiB that any copy may take of a full disk's margin, so it never held for a table under 32 MiB. An independent test of compaction filled the disks beside 16 such tables:
+  362 passes freed nothing, took 316 MiB, and stopped groups' commits. It now compares with the room that is really spare.
 - The last copy had stood for all of them: for noticing a swap, for freeing what it replaced, and for waiting until another journal has backed it up. Each now looks at all copies.
 
 **Cost.** A table of over 1 MiB has up to 32 pieces where it had one. A pass that keeps copies reads them all twice. `SwapInCopies` has two more fields, from cluster version 3.

@@ -21,10 +21,15 @@ final class CopyRoom {
         this.foundEarlier = foundEarlier;
     }
 
-    /** For a plan. */
+    /** For a plan. A small one may use a full disk's margin, since it may free much more. */
     long allowedBytes() {
+        return Math.max(smallBytes, spareBytes());
+    }
+
+    /** For a copy that frees nothing. */
+    long spareBytes() {
         long room = log.headroom() == Headroom.AMPLE ? foundEarlier : log.headroom();
-        return Math.max(smallBytes, room - room / 4);
+        return room - room / 4;
     }
 
     /** Whether the plan goes only by what an earlier pass has found. */

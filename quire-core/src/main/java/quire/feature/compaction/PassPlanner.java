@@ -155,7 +155,7 @@ final class PassPlanner {
      */
     private CompletableFuture<@Nullable Stretch> throughLiveMessages(KeyScan whole) {
         long copyBytes = bytesPerCopy(before, host);
-        if (copyBytes > allowed) {
+        if (copyBytes > room.spareBytes()) {
             return completedFuture(null);
         }
         return plan(before.dirtyOffset(), whole.endOffset(), Math.max(copyBytes, allowed / 2))

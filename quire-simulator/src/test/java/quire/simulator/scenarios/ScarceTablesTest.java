@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.compaction.Cleaner;
+import quire.model.Outcome;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
@@ -108,6 +109,22 @@ class ScarceTablesTest extends LossStory {
         cluster.runFor(ofSeconds(60));
 
         assertThat(keys()).hasSize(25);
+    }
+
+    @Test
+    void aTableOfLiveMessagesIsNotCopiedIntoAFullDisksMargin() {
+        IntStream.range(0, 240).forEach(i -> write("key" + i + "=" + "x".repeat(500)));
+        leaveFree(SCARCE);
+        orders.replicas().forEach(node -> node.fillDisk(node.copyDisk().usedBytes() / 14));
+        cluster.runFor(ofSeconds(5));
+
+        configure(CleanupPolicy.POLICY, "compact");
+        cluster.runFor(ofSeconds(15));
+
+        // The first pass can't know that it will gain nothing.
+        assertThat(orders.leader().broker().service(Cleaner.class).totals().finishedPasses())
+                .isLessThanOrEqualTo(1);
+        assertThat(orders.produce("refused=1").awaitOutcome()).isEqualTo(Outcome.DISK_FULL);
     }
 
     private void configure(String name, String value) {
