@@ -52,5 +52,8 @@ with "SASL authentication failed", and the other crashed twice and read nothing 
   minutes and at each new topic, and so fail `send`s that are logging in. After a request's timeout kafkajs doesn't refresh at all, so no answer helps.
 - With TLS, a bootstrap address that is a node's own IP address, and a certificate without its IPv6 form, that one node isn't replaced.
 - A refresh can meet a connection that has never written, within its 8 s.
+- A short name has few spellings: 2^(L-1) for L letters, and so one for `n2`. Once kafkajs has taken a respelt broker for its bootstrap address, it keeps that broker whenever the spelling recurs.
+  An independent test lost 18 and 60 messages in six kills with `n1` to `n3`, and none with long names. No node knows which spelling a client has taken. A final dot isn't found in `/etc/hosts`,
+  a soft hyphen would fail the certificate's check, and the node's address may not be what the name means to the client. Those were judged, and not tried.
 
 **Tests.** `KafkajsRetryTest`, with the real library, and `BrokerRenamingTest`.
