@@ -6,3 +6,44 @@
 **Why one machine can't answer it.** It has no network, and its nodes share one disk and one memory.
 
 **The plan.** Six nodes at a fifth of the rate first, and thirty only if those keep up. Each machine has six cores and its node four of them, since the virtual network takes over one.
+
+`benchmarks/fleet` ran with TLS, logins, and 1,000 tenants a node, each with its own connections and a group. There was no bucket. Nodes had `-Xms2g -Xmx2g -XX:+AlwaysPreTouch`.
+The machines were virtual, with a round trip of 2 ms at best, and their traffic went through tunnels that used their cores. Each row is one run.
+
+**The limit** is [the relay](../../benchmarks/floor/README.md) on the same machines. It sends and flushes the same bytes, and has no TLS, groups or logic.
+
+## Six nodes on overloaded hosts
+
+Both sets of machines lost cores to their hosts as soon as they used the network, so that **even the relay fell behind**.
+
+| set | | offered | quiet ack p50; p99, ms | hot read p99, s | verified |
+|---|---|--:|---|--:|---|
+| Six cores each | Relay | 300,000 | 18; 583 | 6.4, behind | |
+| | Relay, with a spinning thread of idle priority on every core | 300,000 | 41; 336 | 8.7, behind | |
+| | Without rounds (820a27fa) | 300,000 | not totalled; about 700 | 18 to 55, behind | On four generators of five |
+| Eight cores each | Relay | 300,000 | 39; 454 | 12, behind | |
+| | Relay | 150,000 | 68; 786 | 15, behind | |
+| | **Without rounds** | 150,000 | **76; 381** | **1.3** | All 9.8 million |
+| | With rounds (0e54e26b), on the same data | 150,000 | not totalled; 1,671 on one generator | 2.4 there | On one generator of six |
+
+The generators that gave no verdict had waited 90 s for metadata or a coordinator. A generator's groups share one connection for those questions, which is the likely cause. It wasn't traced.
+
+Where the second set's time went, over 40 s at 150,000 a second. The ninth decile of six machines is the highest.
+
+| | without rounds: median | highest | with rounds: median | highest |
+|---|--:|--:|--:|--:|
+| Cores computing | 1.9 | 2.5 | 1.5 | 2.3 |
+| Cores in the kernel, with the tunnels | 1.9 | 2.2 | 1.6 | 2.0 |
+| Cores idle | 2.6 | 3.6 | 3.7 | 4.3 |
+| Cores that the host took | 1.8 | 3.1 | 1.2 | 4.6 |
+| The disk was busy | 0.24 | 0.26 | 0.16 | 0.28 |
+| The engine ran; waited for a core | 0.30; 0.26 | 0.37; 0.38 | 0.69; 0.09 | 0.70; 0.14 |
+| Clients' loops ran | 1.0 | 1.2 | 0.43 | 0.83 |
+| Flush p50; p99, ms | 1.0; 14 | 4.0; 41 | 1.2; 16 | 21; 98 |
+| Commit p50; p99, ms | 44; 227 | 64; 282 | 54; 474 | 168; 496 |
+| Changes of in-sync sets, a minute | 0 | 0 | 51 | 67 |
+
+- **The machines mostly waited.** A flush took 1 ms and a commit 44, with cores idle. The rest is the network and waiting for a core, which this doesn't tell apart. The relay's 68 ms shows that the machines set it.
+- **The last machine was a slower one.** Its host took 3.1 cores, and it had been relieved of all hot load. Its quiet journals still had the slowest commits.
+- **Rounds made it worse.** With them the engine was never idle, and followers kept dropping out of sync. Without them none did. The hosts' load differed between the runs, so that is a sign and no proof.
+- **A wrong guess:** that hosts only delay waking a halted core. Spinning cores lost next to nothing while there was no traffic, but didn't help the relay.
