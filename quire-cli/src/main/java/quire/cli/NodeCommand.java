@@ -17,6 +17,7 @@ import quire.cli.logging.UncaughtFailures;
 import quire.cli.operate.DecommissionCommand;
 import quire.cli.operate.DiskCommands;
 import quire.cli.operate.NodeSetCommand;
+import quire.cli.operate.ResetCapacityCommand;
 import quire.cli.operate.SafeToStopCommand;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Ports;
@@ -39,6 +40,7 @@ import quire.storage.disk.FailedReadException;
             DecommissionCommand.class,
             DiskCommands.Lost.class,
             DiskCommands.TrustCopies.class,
+            ResetCapacityCommand.class,
             NodeSetCommand.class
         },
         customSynopsis = {

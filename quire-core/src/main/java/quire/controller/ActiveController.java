@@ -127,7 +127,7 @@ final class ActiveController {
         this.recovery = new RecoverySteps(state, quorum, history, rescue);
         this.voters = new VoterKeeper(state, quorum, thread, config.replaceMillis());
         this.restore = new RestoreEditor(state, floors, pool::addExactly);
-        this.orders = new OperatorOrders(mover, policy::keepFromHome, elector, history, auditor);
+        this.orders = new OperatorOrders(mover, policy::keepFromHome, elector, health, history, auditor);
         this.writer = new CommitWriter(state, quorum, network, thread);
         duplicates.recall(state.topology());
         this.registrar = new NodeRegistrar(clusterId, history, new VersionRules(state), detector, duplicates, network);
@@ -256,7 +256,7 @@ final class ActiveController {
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
-                network.send(node, new Ping(clusterId, term, state.position(), health.relief(node)));
+                network.send(node, new Ping(clusterId, term, state.position(), 0));
             }
         }
         if (history.haltedFor().isEmpty()) {
@@ -374,6 +374,9 @@ final class ActiveController {
             pending.put(node);
         }
         health.verdicts(pending.topology()).forEach(pending::put);
+        if (state.versions().allows(3)) {
+            health.strains(pending.topology()).forEach(pending::put);
+        }
     }
 
     private void balance(PendingCommit pending) {
@@ -397,6 +400,7 @@ final class ActiveController {
                 state,
                 pending,
                 journal -> orders.acceptLoss(journal, pending),
+                node -> orders.resetCapacity(node, pending),
                 word -> orders.takeWord(word, pending),
                 orders::move,
                 voters,

@@ -87,11 +87,9 @@ public sealed interface ControlMessage extends Message {
     /**
      * From the active controller. Liveness takes a round trip, so that a one-way cut counts as a cut.
      *
-     * @param relief how far this node has been relieved of its share
+     * @param relief always 0. Release 0.3.0 kept a slow node's step of relief here, and is thus told that there is none.
      */
-    record Ping(long clusterId, long term, MetadataPosition metadata, int relief) implements ControlMessage {
-        public static final int RELIEF_UNKNOWN = -1;
-    }
+    record Ping(long clusterId, long term, MetadataPosition metadata, int relief) implements ControlMessage {}
 
     /** One commit, as it happens. */
     record Commit(byte[] changeSet) implements ControlMessage {}

@@ -10,7 +10,7 @@ import quire.model.codec.ByteWriter;
  * @param loads of the journals that it leads
  * @param delays of its followers, since its last report
  * @param commits of its own clients' writes, since its last report
- * @param relief what a controller last told it in a ping, so that the next controller knows
+ * @param relief always 0, as in a {@link ControlMessage.Ping}
  * @param hasRoom whether its disk has space to spare
  * @param holed the journals of which it knows its replica to be damaged
  * @param awaitsHandoffs whether a move into one of its quiet journals is unfinished

@@ -125,11 +125,12 @@ class FragileTenantsTest {
     }
 
     @Test
-    void aHandoverFromALateNodeIsCalledOffIfItsJournalIsPinnedMeanwhile() {
+    void aHandoverToEvenOutLeadersIsCalledOffIfItsJournalIsPinnedMeanwhile() {
         var cluster = new ModelCluster(3, 600, 1);
         cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
-        cluster.run(5);
-        cluster.traffic.narrow.add(1);
+        cluster.stop(1);
+        cluster.run(310);
+        cluster.start(1);
 
         pinWhenAHandoverIsDue(cluster, HOT, 600);
     }
@@ -141,8 +142,6 @@ class FragileTenantsTest {
             cluster.run(1);
         }
         cluster.markFragile(_ -> true);
-        // Or it would be demoted, which is no balancing.
-        cluster.traffic.narrow.clear();
         var leaders = leadersOf(cluster, tenants, _ -> true);
 
         cluster.run(100);
@@ -165,12 +164,13 @@ class FragileTenantsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNodeThatWasOnlyLateDoesNotTakeBackJournalsThatHaveSinceBeenPinned(boolean controllerChanges) {
+    void aNodeThatWasOnlyLateDoesNotTakeBackPartitionsThatHaveSinceBeenPinned(boolean controllerChanges) {
         var cluster = new ModelCluster(3, 600, 1);
         cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
         cluster.traffic.narrow.add(1);
         cluster.run(120);
-        assertThat(cluster.journals(HOT)).noneMatch(row -> row.leader() == 1);
+        assertThat(cluster.traffic.led(1)).isLessThan(0.6);
+        assertThat(cluster.handovers).isEmpty();
         cluster.markFragile(_ -> true);
         var leaders = leadersOf(cluster, 600, _ -> true);
 

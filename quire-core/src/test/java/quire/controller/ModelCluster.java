@@ -2,7 +2,6 @@ package quire.controller;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +65,6 @@ final class ModelCluster {
     private final Random random;
     private final JournalPool pool;
     private final FailureDetector detector = new FailureDetector(1500, 600_000);
-    private final Map<Integer, Integer> reliefs = new HashMap<>();
     private final List<RequestMoves> requests = new ArrayList<>();
     private PartitionMover mover;
     private MovePolicy policy;
@@ -194,12 +192,11 @@ final class ModelCluster {
     }
 
     private void report() {
-        Map<Integer, NodeReport> reports = traffic.reports(node -> reliefs.getOrDefault(node, 0));
+        Map<Integer, NodeReport> reports = traffic.reports();
         reports.forEach((id, report) -> {
             detector.answered(node(id), false);
             planner.report(id, report);
             health.report(node(id), report, traffic.vitals(id));
-            reliefs.put(id, health.relief(id));
         });
     }
 
@@ -213,6 +210,7 @@ final class ModelCluster {
 
     private void plan(PendingCommit pending) {
         health.verdicts(pending.topology()).forEach(pending::put);
+        health.strains(pending.topology()).forEach(pending::put);
         new LeaderElector(detector, policy).fillVacancies(pending);
         for (JournalRow before : journals()) {
             int leader = pending.topology().journal(before.id()).leader();
@@ -256,7 +254,11 @@ final class ModelCluster {
 
     /** Whether the policy spares the node any work, as a slow one. */
     boolean isRelieved(int node) {
-        return health.relief(node) > 0;
+        return capacityOf(node) < 100;
+    }
+
+    int capacityOf(int node) {
+        return node(node).strain().capacityPercent();
     }
 
     NodeInfo node(int id) {

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.load.JournalLoadMeter;
@@ -36,6 +35,7 @@ import quire.protocol.Vitals;
 /** The writes of a {@link ModelCluster}, the delays that they cause, and what real meters make of them. */
 final class ModelTraffic {
     private static final double NOISE = 0.3;
+    private static final double EXPIRY_SECONDS = 8;
     private static final double USUAL_UTILISATION = 0.2;
 
     /** What each hot partition's writes cost a second. */
@@ -68,6 +68,9 @@ final class ModelTraffic {
     /** How busy an average node is. */
     double utilisation = USUAL_UTILISATION;
 
+    /** Whether a full node accepts only what it can carry. The rest then waits in the producers, where no meter sees it. */
+    boolean holdsBack;
+
     private record Leader(int epoch, JournalLoadMeter meter) {}
 
     private final ClusterState state;
@@ -76,6 +79,7 @@ final class ModelTraffic {
     private final Map<Long, Piece> pieces = new HashMap<>();
     private final Map<Integer, List<Delay>> quietRaces = new HashMap<>();
     private final Map<Integer, Long> carriedBytes = new HashMap<>();
+    private final Map<Long, Double> backlogs = new HashMap<>();
     private double[] led = new double[0];
     private double[] held = new double[0];
 
@@ -150,10 +154,11 @@ final class ModelTraffic {
         rates.forEach((partition, rate) -> {
             Route route = routeOf(partition);
             JournalRow row = state.topology().journal(route.journal());
-            meter(row.id()).written(route.pieceId(), (int) (rate * noise() / Ticks.PER_SECOND));
-            led[row.leader()] += rate / mean;
-            row.replicas().forEach(node -> held[node] += rate / mean / JournalRow.COPIES);
+            double offered = offered(partition);
+            led[row.leader()] += offered / mean;
+            row.replicas().forEach(node -> held[node] += offered / mean / JournalRow.COPIES);
         });
+        rates.keySet().forEach(this::write);
         for (int node = 0; node < held.length; node++) {
             // Nodes are made busier by more bytes.
             double rate = held[node] * mean * JournalRow.COPIES * utilisation / USUAL_UTILISATION
@@ -165,8 +170,38 @@ final class ModelTraffic {
         leaders.values().forEach(leader -> leader.meter().tick());
     }
 
+    /** A producer that is behind sends up to twice its rate. */
+    private double offered(long partition) {
+        double rate = Objects.requireNonNull(rates.get(partition));
+        return rate + Math.min(rate, backlogs.getOrDefault(partition, 0.0));
+    }
+
+    private void write(long partition) {
+        Route route = routeOf(partition);
+        double accepted = offered(partition);
+        if (holdsBack) {
+            double fullest = 1;
+            for (Member member : state.topology().journal(route.journal()).inSync()) {
+                fullest = Math.max(fullest, busy(member.node()));
+            }
+            accepted /= fullest;
+            double rate = Objects.requireNonNull(rates.get(partition));
+            double backlog = backlogs.getOrDefault(partition, 0.0) + (rate - accepted) / Ticks.PER_SECOND;
+            backlogs.put(partition, Math.clamp(backlog, 0, EXPIRY_SECONDS * rate));
+        }
+        meter(route.journal()).written(route.pieceId(), (int) (accepted * noise() / Ticks.PER_SECOND));
+    }
+
+    /** Of the partition that is furthest behind. */
+    double secondsBehind() {
+        return rates.entrySet().stream()
+                .mapToDouble(rate -> backlogs.getOrDefault(rate.getKey(), 0.0) / rate.getValue())
+                .max()
+                .orElse(0);
+    }
+
     /** Of the nodes that are running. */
-    Map<Integer, NodeReport> reports(IntUnaryOperator reliefs) {
+    Map<Integer, NodeReport> reports() {
         double[] delays =
                 IntStream.range(0, led.length).mapToDouble(this::delayMicros).toArray();
         Map<Integer, List<JournalRow>> byLeader = new HashMap<>();
@@ -196,7 +231,7 @@ final class ModelTraffic {
                                 loads,
                                 races,
                                 commits,
-                                reliefs.applyAsInt(node.id()),
+                                0,
                                 true,
                                 List.of(),
                                 false,

@@ -23,7 +23,9 @@ class SlowNodeTest {
         cluster.forgetMoves();
         cluster.replaceController();
         cluster.run(500);
-        assertThat(cluster.handovers.size() + cluster.moves().size()).isLessThan(5);
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.moves()).as("trials on five nodes").hasSizeLessThan(25);
+        assertThat(cluster.traffic.speeds.keySet()).allMatch(cluster::isRelieved);
     }
 
     /** No rise of load excuses these, so they are demoted first. */
@@ -95,11 +97,13 @@ class SlowNodeTest {
         cluster.traffic.utilisation = 0.55;
         cluster.traffic.speeds.put(1, 0.5);
         cluster.run(120);
-        assertThat(cluster.traffic.led(1)).isLessThan(0.6);
+        assertThat(cluster.isRelieved(1)).isTrue();
+        assertThat(cluster.traffic.busy(1)).isLessThan(0.85);
 
         cluster.traffic.speeds.clear();
-        cluster.run(1400);
+        cluster.run(30);
 
+        assertThat(cluster.isRelieved(1)).isFalse();
         assertThat(cluster.traffic.led(1)).isGreaterThan(0.7);
     }
 
@@ -132,7 +136,10 @@ class SlowNodeTest {
         cluster.run(500);
         assertThat(cluster.handovers).isEmpty();
         assertThat(cluster.moves())
-                .noneMatch(route -> cluster.journals().get(route.journal()).leader() == leader);
+                .filteredOn(route -> cluster.journals().get(route.journal()).leader() == leader)
+                .as("trials")
+                .hasSizeLessThan(10);
+        assertThat(cluster.journalOf(hottest).leader()).isEqualTo(leader);
     }
 
     @Test
@@ -154,7 +161,7 @@ class SlowNodeTest {
         int follower = cluster.journalOf(hottest).replicas().getLast();
 
         cluster.traffic.utilisation = 0.55;
-        cluster.traffic.speeds.put(follower, 0.3);
+        cluster.traffic.speeds.put(follower, 0.1);
         cluster.run(50);
 
         assertThat(cluster.journalOf(hottest).replicas()).doesNotContain(follower);

@@ -203,6 +203,9 @@ final class HttpRoutes {
         table.add(
                 "POST /api/node/lost?node",
                 request -> orders.give(request, new AdminCommand.DeclareLost(request.number("node"))));
+        table.add(
+                "POST /api/node/reset-capacity?node",
+                request -> orders.give(request, new AdminCommand.ResetCapacity(request.number("node"))));
         table.add("POST /api/node/trust-copies", request -> orders.give(request, new AdminCommand.TrustCopies()));
         table.add(
                 "POST /api/controller/set?nodes",

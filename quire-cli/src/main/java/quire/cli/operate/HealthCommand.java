@@ -12,11 +12,12 @@ import quire.http.report.ClusterReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.PinnedLoad;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.NodeHealth;
 
 @Command(
         name = "health",
         description =
-                "Succeed if there is a controller, all nodes are ready and all journals have three copies in sync.",
+                "Succeed if there is a controller, all nodes are ready and keep up, and all journals have three copies in sync.",
         footer = "%nExample:%n  quire cluster health --wait --timeout 60")
 public final class HealthCommand implements Callable<Integer> {
     @Mixin
@@ -63,6 +64,10 @@ public final class HealthCommand implements Callable<Integer> {
                     "\n  - warning: the nodes are on fewer than three hosts, so one host has several copies of each journal");
         }
         for (ClusterReport.Node node : cluster.nodes()) {
+            if (node.health() == NodeHealth.LIMITED) {
+                text.append("\n  - warning: node %d was slow, and has %d%% of its share of hot load. It gets the rest back while it keeps up"
+                        .formatted(node.id(), node.capacityPercent()));
+            }
             if (node.report() instanceof NodeStatusReport report) {
                 report.warnings()
                         .forEach(warning -> text.append("\n  - warning: on node " + node.id() + ", " + warning));

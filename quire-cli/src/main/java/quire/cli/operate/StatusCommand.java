@@ -10,6 +10,8 @@ import quire.cli.support.Output;
 import quire.cli.support.Table;
 import quire.http.report.ClusterReport;
 import quire.http.report.NodeStatusReport;
+import quire.model.metadata.NodeCondition;
+import quire.model.metadata.NodeHealth;
 import quire.model.metadata.NodeInfo;
 
 @Command(
@@ -44,7 +46,7 @@ public final class StatusCommand implements Runnable {
 
     private static Table nodes(ClusterReport cluster) {
         var table = new Table(
-                "NODE", "ADDRESS", "RACK", "STATE", "CONTROLLER", "LEADS", "IN-SYNC", "DATA", "FREE", "CONDITION");
+                "NODE", "ADDRESS", "RACK", "STATE", "CONTROLLER", "LEADS", "IN-SYNC", "DATA", "FREE", "CAPACITY", "HEALTH");
         for (ClusterReport.Node node : cluster.nodes()) {
             NodeStatusReport report = node.report();
             table.row(
@@ -57,9 +59,20 @@ public final class StatusCommand implements Runnable {
                     node.inSync() + "/" + node.holds(),
                     report == null ? "" : size(report.storage().usedBytes()),
                     report == null ? "" : size(report.storage().freeBytes()),
-                    node.state() == ClusterReport.NodeState.DOWN ? "" : Table.word(node.condition()));
+                    node.health() == null ? "" : node.capacityPercent() + "%",
+health(node));
         }
         return table;
+    }
+
+    private static String health(ClusterReport.Node node) {
+        if (node.state() == ClusterReport.NodeState.DOWN) {
+            return Table.word(NodeHealth.SILENT);
+        }
+        if (node.condition() != NodeCondition.HEALTHY) {
+            return Table.word(NodeHealth.FAULTY) + ": " + Table.word(node.condition());
+        }
+        return Table.word(Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY));
     }
 
     private static String controllerRole(ClusterReport.Node node, ClusterReport cluster) {

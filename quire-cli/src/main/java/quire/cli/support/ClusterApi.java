@@ -163,6 +163,13 @@ public final class ClusterApi {
         });
     }
 
+    public void resetCapacity(int id) {
+        call(node -> {
+            node.resetCapacity(id);
+            return id;
+        });
+    }
+
     public void trustCopies() {
         call(node -> {
             node.trustCopies();

@@ -66,7 +66,7 @@ final class ControllerMessageHandler implements NodeService {
             admin.onNewController();
             journals.all().forEach(journal -> journal.roles().onNewController());
         }
-        heartbeat.answer(from, ping, feed.isLoading() || journals.hasMoreToHost());
+        heartbeat.answer(from, feed.isLoading() || journals.hasMoreToHost());
     }
 
     /** A node that is leaving, or may itself have been replaced, doesn't stand in the other's way. */

@@ -31,9 +31,6 @@ final class HeartbeatResponder {
     private final VitalsMonitor vitals;
     private boolean stopping;
 
-    /** Means nothing to this node, which only keeps it for the next controller. */
-    private int relief;
-
     HeartbeatResponder(
             NodeMessenger messenger,
             ClusterState cluster,
@@ -55,13 +52,6 @@ final class HeartbeatResponder {
         this.vitals = vitals;
     }
 
-    void answer(int controller, ControlMessage.Ping ping, boolean isLoading) {
-        if (ping.relief() != ControlMessage.Ping.RELIEF_UNKNOWN) {
-            relief = ping.relief();
-        }
-        sendPong(controller, isLoading);
-    }
-
     boolean isStopping() {
         return stopping;
     }
@@ -70,11 +60,11 @@ final class HeartbeatResponder {
     void announceStop() {
         stopping = true;
         if (messenger.controller() != JournalRow.NOBODY) {
-            sendPong(messenger.controller(), false);
+            answer(messenger.controller(), false);
         }
     }
 
-    private void sendPong(int controller, boolean isLoading) {
+    void answer(int controller, boolean isLoading) {
         List<NodeReport.Load> loads = new ArrayList<>();
         List<Integer> holed = new ArrayList<>();
         boolean awaitsHandoffs = false;
@@ -92,7 +82,7 @@ final class HeartbeatResponder {
                 loads,
                 followerDelays.take(),
                 telemetry.takeCommits(),
-                relief,
+                0,
                 space.get() == Store.Space.ENOUGH,
                 holed,
                 awaitsHandoffs,

@@ -69,6 +69,11 @@ public final class AdminCalls implements NodeService {
                     commands.size(), AdminResult.refused(Code.INVALID, reason.formatted(messenger.controller()))));
             return;
         }
+        if (commands.stream().anyMatch(AdminCommand.ResetCapacity.class::isInstance) && !cluster.versions().allows(3)) {
+            String reason = "this command needs cluster version 3; see `quire upgrade status`";
+            done.accept(Collections.nCopies(commands.size(), AdminResult.refused(Code.INVALID, reason)));
+            return;
+        }
         Catalog catalog = cluster.catalog();
         String caller = AdminCallers.of(commands, catalog);
         int most = AdminCallers.mostCommandsAtOnce(caller, catalog.tenants());

@@ -3,6 +3,7 @@ package quire.broker.status;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,8 @@ public final class Timeline {
                         "Node " + node.id() + (node.isDemoted() ? " is demoted, since it " : " ")
                                 + node.condition().phrase(),
                         nowNanos);
+            } else if (was.health() != node.health()) {
+                note("Node " + node.id() + " is " + node.health().name().toLowerCase(Locale.ROOT), nowNanos);
             }
         }
         List<String> moved = before.journals().stream()

@@ -25,6 +25,7 @@ import quire.model.metadata.TenantCommand;
 public final class AdminCommandExecutor {
     private final PendingCommit pending;
     private final IntFunction<AdminResult> acceptLoss;
+    private final IntFunction<AdminResult> resetCapacity;
     private final Function<AdminCommand.AboutDisks, AdminResult> aboutDisks;
     private final Function<AdminCommand.MovePartitions, AdminResult> movePartitions;
     private final VoterKeeper voters;
@@ -47,6 +48,7 @@ public final class AdminCommandExecutor {
             ClusterState state,
             PendingCommit pending,
             IntFunction<AdminResult> acceptLoss,
+            IntFunction<AdminResult> resetCapacity,
             Function<AdminCommand.AboutDisks, AdminResult> aboutDisks,
             Function<AdminCommand.MovePartitions, AdminResult> movePartitions,
             VoterKeeper voters,
@@ -60,6 +62,7 @@ public final class AdminCommandExecutor {
         this.versions = new VersionRules(state);
         this.voters = voters;
         this.acceptLoss = acceptLoss;
+        this.resetCapacity = resetCapacity;
         this.aboutDisks = aboutDisks;
         this.movePartitions = movePartitions;
         this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
@@ -128,6 +131,7 @@ public final class AdminCommandExecutor {
                     tenants.unlessDeleted(configure.group(), configure.tenantId(), () -> configureGroup(configure));
                 case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);
                 case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
+                case AdminCommand.ResetCapacity(int node) -> resetCapacity.apply(node);
                 case AdminCommand.AboutDisks word -> aboutDisks.apply(word);
                 case AdminCommand.AcceptLoss(int journal) -> acceptLoss.apply(journal);
                 case AdminCommand.ResumeDeletions _ -> {

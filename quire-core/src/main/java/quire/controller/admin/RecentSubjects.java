@@ -56,6 +56,7 @@ public final class RecentSubjects {
             case AdminCommand.ConfigureTopic configure -> topic(configure.number(), catalog);
             case AdminCommand.ConfigureGroup configure -> "group " + configure.group();
             case AdminCommand.SetDuty duty -> "node " + duty.node();
+            case AdminCommand.ResetCapacity reset -> "node " + reset.node();
             case AdminCommand.DeclareLost lost -> "node " + lost.node();
             case AdminCommand.TrustCopies _ -> "copied folders";
             case AdminCommand.ResumeDeletions _ -> "the bucket";

@@ -207,7 +207,7 @@ public final class LeaderElector {
                 .thenComparing(NodeInfo.FITTEST_FIRST)
                 .thenComparing(node -> !detector.isTrusted(node))
                 .thenComparing(node -> detector.isCold(node) || sums.isCatchingUp(node.id()))
-                .thenComparingDouble(node -> load.ifLeading(row, node.id(), sums.weightLedBy(node.id())))
+                .thenComparingDouble(node -> load.ifLeading(row, node.id(), sums.weightLedBy(node.id(), row.kind())))
                 // Of equals, the one that will have fewer chances at the same leader's other journals.
                 .thenComparingInt(node -> sums.heldOf(row.leader(), node.id()));
         return Collections.min(candidates, preference).id();

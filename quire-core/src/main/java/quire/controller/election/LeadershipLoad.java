@@ -10,7 +10,7 @@ public interface LeadershipLoad {
     /**
      * How heavily the node would be loaded if it led this journal too. Only for comparing one node with another.
      *
-     * @param led the weight of those that it leads already
+     * @param led the weight of those of its kind that it leads already
      */
     double ifLeading(JournalRow journal, int node, double led);
 

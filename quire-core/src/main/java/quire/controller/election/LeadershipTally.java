@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import quire.controller.commit.PendingCommit;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 
 /** Sums over the journals of one pending commit. They follow its rows as they change, so no election visits them all. */
@@ -14,10 +15,12 @@ final class LeadershipTally {
 
     private record Following(int leader, int replica) {}
 
+    private record Led(int leader, JournalKind kind) {}
+
     private final PendingCommit pending;
     private final LeadershipLoad load;
     private final List<JournalRow> counted = new ArrayList<>();
-    private final Map<Integer, Long> ledUnits = new HashMap<>();
+    private final Map<Led, Long> ledUnits = new HashMap<>();
     private final Map<Integer, Integer> journalsBehind = new HashMap<>();
     private final Map<Following, Integer> shared = new HashMap<>();
     private int editsSeen;
@@ -49,7 +52,7 @@ final class LeadershipTally {
     }
 
     private void count(JournalRow row, int sign) {
-        ledUnits.merge(row.leader(), sign * Math.round(UNITS * load.weightOf(row)), Long::sum);
+        ledUnits.merge(new Led(row.leader(), row.kind()), sign * Math.round(UNITS * load.weightOf(row)), Long::sum);
         for (int node : row.replicas()) {
             shared.merge(new Following(row.leader(), node), sign, Integer::sum);
             if (pending.topology().goesOnWithout(row, node)) {
@@ -58,8 +61,9 @@ final class LeadershipTally {
         }
     }
 
-    double weightLedBy(int node) {
-        return ledUnits.getOrDefault(node, 0L) / UNITS;
+    /** Kinds are summed apart. A hot journal outweighs many quiet ones, which would all go to the nodes that got no hot one, with all their tenants' logins. */
+    double weightLedBy(int node, JournalKind kind) {
+        return ledUnits.getOrDefault(new Led(node, kind), 0L) / UNITS;
     }
 
     boolean isCatchingUp(int node) {

@@ -9,30 +9,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import quire.model.Ticks;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Strain;
 import quire.model.metadata.Topology;
-import quire.protocol.ControlMessage.Ping;
 import quire.protocol.NodeReport;
 import quire.protocol.Vitals;
 
 /**
- * The one judge of nodes that answer pings but may not be doing their work. Its verdicts go into the nodes' rows, where leaders,
- * elections, placement and operators all read them. Only the verdicts are stored: a new controller gathers evidence afresh.
- * A node that is only {@linkplain Lateness late} stays healthy, and is merely given less hot load.
+ * The one judge of nodes that answer pings but may not be doing their work. Its {@linkplain NodeInfo#health verdicts} go into the
+ * nodes' rows, where leaders, elections, placement and operators all read them. A node with a fault is demoted. One that is only late,
+ * or whose slowness its load explains, is saturated, and {@linkplain CapacityTable sheds hot load}. Only the verdicts are stored:
+ * a new controller gathers evidence afresh.
  */
 public final class HealthTable {
-    /** The steps of relief, whose numbers travel in pings. At the first a node gets fewer hot partitions. */
-    public static final int LESS_LOAD = 1;
-
-    /** Hot partitions leave all its journals, and it {@linkplain #mustGiveUpHotJournals may lead} no hot one. */
-    public static final int NO_HOT_LOAD = 2;
-
     /** Just under a second, so that ten ticks are always enough. */
     private static final long REVIEW_NANOS = 950_000_000;
 
@@ -51,12 +45,10 @@ public final class HealthTable {
     private final Predicate<NodeInfo> answersForItsLinks;
     private final LongSupplier nanos;
     private final Map<Integer, NodeHealthHistory> histories = new HashMap<>();
-    private final Map<Integer, Lateness> latenesses = new HashMap<>();
     private final TroubledLinks stalls = new TroubledLinks();
     private final TroubledLinks fullLinks = new TroubledLinks();
     private final Readings readings = new Readings();
-    private IntToDoubleFunction shares = _ -> 1;
-    private List<JournalRow> swamped = List.of();
+    private final CapacityTable capacities = new CapacityTable(readings);
     private long reviewedNanos;
     private long tickNanos;
 
@@ -71,7 +63,6 @@ public final class HealthTable {
     public void report(NodeInfo node, NodeReport report, Vitals vitals) {
         if (node.isRunning()) {
             readings.add(node.id(), report, vitals, nanos.getAsLong());
-            latenesses.computeIfAbsent(node.id(), id -> new Lateness(id, report.relief()));
             // The answer may be waiting behind the peer's own entries.
             vitals.stalledPeers().stream()
                     .filter(peer -> !fullLinks.include(node.id(), peer))
@@ -90,25 +81,14 @@ public final class HealthTable {
         }
     }
 
-    /**
-     * @param carried each node's load, as a multiple of the mean
-     * @param journals those with a partition that is a node's share or more by itself
-     */
-    public void noteLoads(IntToDoubleFunction carried, List<JournalRow> journals) {
-        shares = carried;
-        swamped = journals;
+    public CapacityTable capacities() {
+        return capacities;
     }
 
-    /** The node's step, which it remembers for the next controller. */
-    public int relief(int node) {
-        return latenesses.get(node) instanceof Lateness lateness ? lateness.relief() : Ping.RELIEF_UNKNOWN;
-    }
-
-    /** One that was late only for want of CPU, or on a full link, sheds its hot partitions, but no journal changes leader for that. */
-    public boolean mustGiveUpHotJournals(int node) {
-        return latenesses.get(node) instanceof Lateness lateness
-                && lateness.relief() >= NO_HOT_LOAD
-                && lateness.isAtFault;
+    /** Gives the node its full share at once. If it is still slow, it will lose that again. */
+    public NodeInfo resetCapacity(NodeInfo node) {
+        capacities.reset(node);
+        return node.with(Strain.NONE);
     }
 
     public boolean hasLongHadSlowDisk(int node, Topology topology) {
@@ -145,7 +125,6 @@ public final class HealthTable {
 
     private void review(Topology topology, double seconds) {
         histories.keySet().retainAll(topology.nodes().keySet());
-        latenesses.keySet().retainAll(topology.nodes().keySet());
         Map<Integer, List<JournalRow>> held = new HashMap<>();
         for (JournalRow row : topology.journals()) {
             row.replicas()
@@ -166,13 +145,11 @@ public final class HealthTable {
                     signs.put(NodeCondition.SLOW_ANSWERS, 1.0);
                     certain.add(NodeCondition.SLOW_ANSWERS);
                 }
-                boolean isLate = readings.ratioAsFollower(node.id()) > Lateness.LATE;
+                boolean isLate = readings.ratioAsFollower(node.id()) > NodeCapacity.LATE || capacities.isInSurge();
                 historyOf(node).observe(signs, certain, seconds, !isLate, isOnFullLink && !isNarrow);
             }
-            if (latenesses.get(node.id()) instanceof Lateness lateness) {
-                judgeLateness(node, lateness, held.getOrDefault(node.id(), List.of()));
-            }
         }
+        capacities.review(topology, held, this::historyOf, seconds);
         readings.beginSecond(topology);
     }
 
@@ -195,55 +172,12 @@ public final class HealthTable {
                 > running.size();
     }
 
-    private void judgeLateness(NodeInfo node, Lateness lateness, List<JournalRow> held) {
-        int id = node.id();
-        // On its return, a full share might make it as slow as before.
-        if (node.condition().isSlowReplica() && lateness.relief() == 0) {
-            lateness.setRelief(LESS_LOAD, node.condition().phrase());
-        }
-        boolean hasPassingWork = held.stream()
-                .anyMatch(row -> (row.leader() == id && row.awaitsPreferredLeader())
-                        || (row.isMoving() && row.newcomer() == id));
-        if (!node.mayLead() || readings.isWarmingUp(id) || hasPassingWork) {
-            lateness.forget();
-            return;
-        }
-        boolean hasFallenOut = lateness.hasFallenOut(held.stream()
-                .anyMatch(row ->
-                        row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member())));
-        boolean hasLateFollower = held.stream()
-                .filter(row -> row.leader() == id)
-                .flatMap(row -> row.replicasBut(id).stream())
-                .anyMatch(other -> latenesses.get(other) instanceof Lateness theirs && theirs.isLate());
-        List<JournalRow> heavy =
-                swamped.stream().filter(row -> row.replicas().contains(id)).toList();
-        int earned = lateness.observe(
-                readings.ratioAsFollower(id),
-                hasFallenOut ? Lateness.LATEST : hasLateFollower ? Double.NaN : readings.ratioAsLeader(id),
-                shares.applyAsDouble(id),
-                !heavy.isEmpty());
-        // Nothing says that another path is wider, unless this one used to be, or the other follower keeps up.
-        boolean isExplained = historyOf(node).hasMoreLoadThanItHasBorne()
-                && heavy.stream()
-                        .anyMatch(row -> row.leader() == id
-                                || row.replicasBut(row.leader()).stream().noneMatch(this::isOnTime));
-        long relieved =
-                latenesses.values().stream().filter(other -> other.relief() > 0).count();
-        // Mere suspicion leaves room for nodes that are late themselves.
-        if (earned > lateness.relief()
-                && !isExplained
-                && (lateness.relief() > 0 || relieved < Math.max(1, latenesses.size() / (lateness.isLate() ? 3 : 5)))) {
-            lateness.isAtFault = !readings.isShortOfCpu(id) && !historyOf(node).wasLatelyOnFullLink();
-            lateness.setRelief(
-                    earned,
-                    lateness.isLate()
-                            ? "keeps acknowledging late as a follower"
-                            : hasFallenOut ? "keeps falling out of in-sync sets" : "keeps committing late as a leader");
-        }
-    }
-
-    private boolean isOnTime(int node) {
-        return latenesses.get(node) instanceof Lateness lateness && lateness.isOnTime();
+    /** The nodes whose rows show another strain than they should. Rows can hold that only from cluster version 3. */
+    public List<NodeInfo> strains(Topology topology) {
+        return topology.nodes().values().stream()
+                .filter(node -> !node.strain().equals(capacities.strainOf(node)))
+                .map(node -> node.with(capacities.strainOf(node)))
+                .toList();
     }
 
     /** The nodes whose rows no longer match this judgement, as they should be. */

@@ -23,9 +23,6 @@ final class NodeHealthHistory {
     private static final int SETBACK_SECONDS = 3;
     private static final int RECENT_SECONDS = 4;
 
-    /** Lateness takes about so long to build up, and to fade. */
-    private static final int LATELY_SECONDS = 15;
-
     /** Fewer bytes a second than this fill no link or disk that a node could work with. */
     private static final double LEAST_BULK = 1 << 20;
 
@@ -42,7 +39,6 @@ final class NodeHealthHistory {
     private double wellSeconds;
     private double demotedSeconds;
     private double secondsSinceReturn = RELAPSE_SECONDS;
-    private double secondsSinceFullLink = LATELY_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
     private long carriedBytes;
     private boolean cameWithLoad;
@@ -106,7 +102,6 @@ final class NodeHealthHistory {
         double load = Math.max(rate, recentRate());
         boolean hasLoadRisen = borneRate >= 0 && load > Math.max(LEAST_BULK, ABOUT * borneRate);
         cameWithLoad = hasLoadRisen || (isOnFullLink && load > borneRate / FAR_LESS);
-        secondsSinceFullLink = isOnFullLink ? 0 : secondsSinceFullLink + seconds;
         for (NodeCondition each : NodeCondition.values()) {
             boolean isExcused = each.isSlowReplica()
                     ? cameWithLoad
@@ -128,10 +123,6 @@ final class NodeHealthHistory {
 
     boolean hasMoreLoadThanItHasBorne() {
         return cameWithLoad;
-    }
-
-    boolean wasLatelyOnFullLink() {
-        return secondsSinceFullLink < LATELY_SECONDS;
     }
 
     boolean hasLongBeenDemoted() {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
@@ -43,8 +44,8 @@ final class Readings {
     /** Added to both sides of a ratio, so that delays too short for clients to mind count for little. */
     private static final double NEGLIGIBLE_MICROS = 8_000;
 
-    /** If the median node's writes wait this long, none has room to take more. */
-    private static final double SATURATED_MICROS = 150_000;
+    /** A follower that takes this much longer than its best has a queue. A quiet write waits in several, and has 50 ms for all. */
+    private static final double QUEUE_MICROS = 25_000;
 
     /** A node that is short of CPU waits for it to hear a question, and again to answer. That is load, and no illness. */
     private static final double CPU_WAITS_PER_ANSWER = 2;
@@ -55,6 +56,7 @@ final class Readings {
     private static final int LEAST_SAMPLES = 3;
 
     private final Map<Integer, Delay> acknowledgements = new HashMap<>();
+    private final Map<Integer, Map<Integer, Delay>> acknowledgementsByLeader = new HashMap<>();
     private final Map<Integer, Commits> commits = new HashMap<>();
     private final Map<NodePair, Echoes> echoes = new HashMap<>();
     private final Map<Integer, Delay> writes = new HashMap<>();
@@ -67,7 +69,10 @@ final class Readings {
 
     void add(int node, NodeReport report, Vitals vitals, long nowNanos) {
         disks.computeIfAbsent(node, _ -> new DiskActivity(nowNanos)).note(vitals, nowNanos);
-        report.delays().forEach(delay -> acknowledgements.merge(delay.node(), delay, Delay::plus));
+        for (Delay delay : report.delays()) {
+            acknowledgements.merge(delay.node(), delay, Delay::plus);
+            acknowledgementsByLeader.computeIfAbsent(delay.node(), _ -> new HashMap<>()).merge(node, delay, Delay::plus);
+        }
         commits.merge(node, report.commits(), Commits::plus);
         for (Echoes some : vitals.echoes()) {
             echoes.merge(NodePair.between(node, some.peer()), some, Echoes::plus);
@@ -93,6 +98,7 @@ final class Readings {
         echoes.clear();
         writes.clear();
         acknowledgements.clear();
+        acknowledgementsByLeader.clear();
         commits.clear();
         flushAges.clear();
         for (Map<Integer, Double> longest : List.of(longestFlushes, longestEchoes)) {
@@ -114,9 +120,18 @@ final class Readings {
                         .filter(some -> some.batches() >= LEAST_SAMPLES)
                         .mapToDouble(Commits::meanMicros),
                 0.5);
-        return commits.get(id) instanceof Commits own && own.batches() >= LEAST_SAMPLES && median <= SATURATED_MICROS
+        return commits.get(id) instanceof Commits own && own.batches() >= LEAST_SAMPLES
                 ? ratio(own.meanMicros(), median)
                 : Double.NaN;
+    }
+
+    /** Even the quickest quarter of the nodes. Each counts by the leader that it answers soonest, since one slow leader delays all its followers. */
+    boolean haveAllNodesQueues(Topology topology) {
+        return quantile(others(acknowledgementsByLeader, JournalRow.NOBODY, topology).mapToDouble(Readings::soonestMicros), 0.25) > QUEUE_MICROS;
+    }
+
+    private static double soonestMicros(Map<Integer, Delay> byLeader) {
+        return byLeader.values().stream().mapToDouble(delay -> (double) delay.micros() / delay.entries()).min().orElse(0);
     }
 
     boolean isWarmingUp(int id) {
@@ -134,12 +149,6 @@ final class Readings {
     /** A queue that its probes meet too is at its own link, and not further on the way to its clients. */
     boolean isFilledByClients(int id) {
         return filledByClients.contains(id) && longestEchoes.getOrDefault(id, 0.0) > ANSWER_MARGIN_MICROS;
-    }
-
-    /** Far more so than the median node. */
-    boolean isShortOfCpu(int id) {
-        double median = quantile(latest.values().stream().mapToDouble(Vitals::cpuWaitMicros), 0.5);
-        return ratio((double) cpuWaitMicros(id), median) > Lateness.LATE;
     }
 
     private static double ratio(double micros, double othersMicros) {

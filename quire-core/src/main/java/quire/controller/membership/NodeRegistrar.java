@@ -13,6 +13,7 @@ import quire.model.Ticks;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Strain;
 import quire.protocol.ControlMessage;
 
 /** The incarnations that have asked to be registered, until the next commit. */
@@ -127,7 +128,8 @@ public final class NodeRegistrar {
                 known == null ? history.dutyOfUnlisted(member, hello) : known.duty(),
                 known == null ? List.of() : known.twins(),
                 hello.maxProducers(),
-                NodeCondition.HEALTHY));
+                NodeCondition.HEALTHY,
+known == null ? Strain.NONE : known.strain()));
         detector.putOnProbation(member.node());
         if (known != null) {
             detector.started(member);

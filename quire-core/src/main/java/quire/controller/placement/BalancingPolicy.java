@@ -21,6 +21,9 @@ public interface BalancingPolicy extends LeadershipLoad {
     /** Those that lead more than their share in pinned partitions alone, as last measured. */
     Set<Integer> nodesCrowdedByPins();
 
+    /** Whether the node's commits keep pace with its peers' just now, so that it can take another journal. */
+    boolean keepsUpAsLeader(int node);
+
     /**
      * Called once a second while there are journals, after repair has had its turn.
      *

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -14,7 +15,6 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.protocol.ControlMessage.Yield;
-import quire.protocol.NodeReport;
 
 /**
  * Hands each journal to its {@linkplain JournalRow#preferredLeader preferred leader} whenever that node can take it. So a
@@ -32,16 +32,13 @@ final class PreferredLeaderRestorer {
     private final FailureDetector detector;
     private final ToDoubleFunction<JournalRow> weights;
     private final Int2IntOpenHashMap secondsWaited = new Int2IntOpenHashMap();
-    private final HandoverThrottle throttle = new HandoverThrottle();
+    private final HandoverThrottle throttle;
     private int calmSeconds = AFTERMATH_SECONDS;
 
-    PreferredLeaderRestorer(FailureDetector detector, ToDoubleFunction<JournalRow> weights) {
+    PreferredLeaderRestorer(FailureDetector detector, ToDoubleFunction<JournalRow> weights, IntPredicate keepsUp) {
+        this.throttle = new HandoverThrottle(keepsUp);
         this.detector = detector;
         this.weights = weights;
-    }
-
-    void report(int node, NodeReport report) {
-        throttle.report(node, report.commits());
     }
 
     /** Whether no journal has lately been kept from its preferred leader. Until then, an imbalance may pass by itself. */

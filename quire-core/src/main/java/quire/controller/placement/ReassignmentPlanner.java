@@ -24,14 +24,13 @@ public final class ReassignmentPlanner {
     public ReassignmentPlanner(FailureDetector detector, JournalPool pool, BalancingPolicy policy) {
         this.pool = pool;
         this.policy = policy;
-        this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf);
+        this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf, policy::keepsUpAsLeader);
         this.mover = new ReplicaMover(detector, pool, space, policy::weightOf, policy::isPinned);
         this.elective = new ElectiveHandovers(policy::isPinned);
     }
 
     public void report(int node, NodeReport report) {
         policy.report(node, report);
-        restorer.report(node, report);
         mover.report(node, report.holed());
         mover.reportCopying(node, report);
         space.reportRoom(node, report.hasRoom());

@@ -41,6 +41,9 @@ final class HotPartitionPlanner {
     /** The rest of a partition's pieces are kept for moves that it can't do without. */
     private static final int MOST_PIECES_TO_BALANCE = 28;
 
+    private static final int MOST_PIECES_TO_SHED = 48;
+
+    private static final int MOST_TRIED = 24;
     private static final int MOST_MOVES_PER_SECOND = 64;
 
     record Choice(Located partition, int to) {}
@@ -63,10 +66,17 @@ final class HotPartitionPlanner {
         leaving.forEach(one -> loads.add(one.journal(), -one.cost()));
         List<Choice> choices = new ArrayList<>();
         for (Located one : leaving) {
-            int to = coolest(targets.openTo(one, topology.journal(one.journal())), loads)
-                    .id();
-            loads.add(to, one.cost());
-            choices.add(new Choice(one, to));
+            JournalRow from = topology.journal(one.journal());
+            JournalRow to = coolest(targets.openTo(one, from), one.cost(), loads);
+            // Two copies will do until the slow replica is back, and are better than filling a node that is late itself.
+            if (from.kind() == JournalKind.HOT
+                    && targets.troubleOf(from) == HotTargets.SLOW_REPLICA
+                    && loads.burdensLateNode(from, to)) {
+                loads.add(from.id(), one.cost());
+            } else {
+                loads.add(to.id(), one.cost());
+                choices.add(new Choice(one, to.id()));
+            }
         }
         return choices;
     }
@@ -93,14 +103,14 @@ final class HotPartitionPlanner {
         if (targets.anywhere().isEmpty()) {
             return List.of();
         }
-        JournalRow coolest = coolest(targets.anywhere(), loads);
+        List<JournalRow> coolest = coolestFew(targets.anywhere(), loads);
         List<JournalRow> underused = targets.anywhere().stream()
                 .filter(row -> row.replicas().stream().anyMatch(node -> loads.held(node) < IDLE))
                 .toList();
         List<Located> movable = new ArrayList<>();
         for (Located one : hot) {
             JournalRow from = topology.journal(one.journal());
-            double worth = mayMove(one, from) && mayRelieve.test(from)
+            double worth = mayMove(one, from, loads) && mayRelieve.test(from)
                     ? worth(one, from, targetFor(one, from, targets, coolest, underused, loads), loads)
                     : 0;
             if (worth > 1) {
@@ -127,13 +137,15 @@ final class HotPartitionPlanner {
         return choices;
     }
 
-    private static boolean mayMove(Located one, JournalRow from) {
-        return from.kind() == JournalKind.HOT && one.rested() && one.partition().pieces() < MOST_PIECES_TO_BALANCE;
+    private static boolean mayMove(Located one, JournalRow from, NodeLoads loads) {
+        return from.kind() == JournalKind.HOT
+                && one.rested()
+                && one.partition().pieces() < (loads.hasSaturatedNode(from) ? MOST_PIECES_TO_SHED : MOST_PIECES_TO_BALANCE);
     }
 
     private static @Nullable Choice best(
             List<Located> movable, HotTargets targets, List<JournalRow> underused, NodeLoads loads, Topology topology) {
-        JournalRow coolest = coolest(targets.anywhere(), loads);
+        List<JournalRow> coolest = coolestFew(targets.anywhere(), loads);
         Choice best = null;
         double bestGain = 0;
         for (Located one : movable) {
@@ -156,14 +168,18 @@ final class HotPartitionPlanner {
             Located one,
             JournalRow from,
             HotTargets targets,
-            JournalRow coolest,
+            List<JournalRow> coolest,
             List<JournalRow> underused,
             NodeLoads loads) {
         if (one.pinned()) {
             List<JournalRow> open = targets.openTo(one, from);
-            return open.isEmpty() ? from : coolest(open, loads);
+            return open.isEmpty() ? from : coolest(open, one.cost(), loads);
         }
-        JournalRow best = coolest;
+        JournalRow best = coolest.getFirst();
+        // The coolest may have a node that is late, or has too little capacity for this partition.
+        for (int next = 1; next < coolest.size() && worth(one, from, best, loads) <= 1; next++) {
+            best = coolest.get(next);
+        }
         for (JournalRow row : underused) {
             if (row.preferredLeader() == from.preferredLeader()
                     && from.replicas().stream().anyMatch(node -> !row.replicas().contains(node) && loads.held(node) > 1)
@@ -177,15 +193,16 @@ final class HotPartitionPlanner {
     /** The relief that a move would bring, as a multiple of the least that would justify it. */
     private static double worth(Located one, JournalRow from, JournalRow to, NodeLoads loads) {
         double peak = loads.peak(from);
-        if (peak <= (loads.led(to.preferredLeader()) < IDLE ? 1 : TOLERATED)) {
+        if (peak <= (loads.led(to.preferredLeader()) < IDLE ? 1 : TOLERATED)
+|| loads.peakOfReceivers(from, to, one.cost()) > peak || loads.burdensLateNode(from, to)) {
             return 0;
         }
         loads.add(from.id(), -one.cost());
         double share = loads.shareOf(one.cost());
-        double relief = loads.burden(from) - loads.burden(to);
-        if (share >= LARGE) {
+        double relief = loads.burden(from, one.cost()) - loads.burden(to, one.cost());
+        if (share >= LARGE && !loads.hasWeakNode(from)) {
             relief = Math.min(
-                    relief, NodeLoads.SENDS * (loads.led(from.preferredLeader()) - loads.led(to.preferredLeader())));
+                    relief, NodeLoads.SENDS * (loads.ledWith(from.preferredLeader(), one.cost() / 2.0) - loads.ledWith(to.preferredLeader(), one.cost() / 2.0)));
         }
         loads.add(from.id(), one.cost());
         // Errors of measurement grow with the partitions, and would otherwise pass a large one round.
@@ -193,11 +210,18 @@ final class HotPartitionPlanner {
         return relief / (LEAST_RELIEF * (1 + one.partition().pieces() / RELUCTANT_PIECES) + doubt);
     }
 
-    private static JournalRow coolest(List<JournalRow> targets, NodeLoads loads) {
+    /** The coolest first. */
+    private static List<JournalRow> coolestFew(List<JournalRow> targets, NodeLoads loads) {
+        return loads.isUneven()
+                ? targets.stream().sorted(Comparator.comparingDouble(row -> loads.rank(row, 0))).limit(MOST_TRIED).toList()
+                : List.of(coolest(targets, 0, loads));
+    }
+
+    private static JournalRow coolest(List<JournalRow> targets, long cost, NodeLoads loads) {
         JournalRow coolest = targets.getFirst();
         double least = Double.MAX_VALUE;
         for (JournalRow row : targets) {
-            double rank = loads.rank(row);
+            double rank = loads.rank(row, cost);
             if (rank < least) {
                 coolest = row;
                 least = rank;

@@ -9,6 +9,9 @@ import quire.model.metadata.JournalRow;
 
 /** The hot journals that can receive. A partition may go to those that have the least trouble of the ones open to it. */
 final class HotTargets {
+    static final int SLOW_REPLICA = 1;
+    static final int LOST_REPLICA = 2;
+
     private final List<JournalRow> fit;
     private final ToIntFunction<JournalRow> trouble;
     private final List<JournalRow> anywhere;

@@ -3,7 +3,6 @@ package quire.controller.policy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
+import quire.controller.health.CapacityTable;
 import quire.controller.health.HealthTable;
 import quire.controller.membership.FailureDetector;
 import quire.controller.move.PartitionMover;
@@ -53,13 +53,8 @@ public final class MovePolicy implements BalancingPolicy {
     private final HotPartitionPlanner planner = new HotPartitionPlanner();
     private final HomeReturns returns = new HomeReturns();
     private final HealthTable health;
+    private final CapacityTable capacities;
     private final TenantRehomer rehomer;
-
-    /** Nodes that have given up journals with no fault. Nothing justifies a change of leader that could harm a writer. */
-    private final Set<Integer> onlyLate = new HashSet<>();
-
-    /** The same may be true of any node that was at work when this controller took over, until another's leaving explains an imbalance. */
-    private final Set<Integer> perhapsOnlyLate = new HashSet<>();
 
     private final Map<Long, Long> keptUntil = new HashMap<>();
     private Set<Integer> crowdedByPins = Set.of();
@@ -72,11 +67,9 @@ public final class MovePolicy implements BalancingPolicy {
         this.detector = detector;
         this.mover = mover;
         this.health = health;
+        this.capacities = health.capacities();
         this.reports = new LoadReports(state.catalog(), mover::isPinned);
         this.rehomer = new TenantRehomer(state.catalog(), mover::isPinned);
-        state.topology().nodes().values().stream()
-                .filter(NodeInfo::mayLead)
-                .forEach(node -> perhapsOnlyLate.add(node.id()));
     }
 
     @Override
@@ -114,10 +107,11 @@ public final class MovePolicy implements BalancingPolicy {
                 .mapToLong(row -> reports.totalCost(row.id()))
                 .average()
                 .orElse(0);
+        reports.measureDemand(journal -> isHeldBack(topology.journal(journal)));
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
         crowdedByPins = loads.crowdedByPins(hot);
-        health.noteLoads(
+        capacities.noteLoads(
                 loads::carriedBy,
                 hot.stream()
                         .filter(loads::isOversized)
@@ -139,9 +133,24 @@ public final class MovePolicy implements BalancingPolicy {
         evacuate(targets, topology);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
-        List<Choice> choices = planner.rebalance(hot, targets, loads, topology, row -> calm || relief(row) > 0);
+        List<Choice> choices = planner.rebalance(hot, targets, loads, topology, row -> mayRelieve(row, calm));
         request(choices, "to relieve a node");
         sendHome(topology);
+    }
+
+    private boolean isHeldBack(JournalRow row) {
+        return row.replicas().stream().anyMatch(capacities::isLate);
+    }
+
+    /** After a failure, loads mislead for a while. Only what a node's lost capacity calls for doesn't wait that out. */
+    private boolean mayRelieve(JournalRow row, boolean calm) {
+        return !capacities.isClusterFull()
+                && (calm || row.replicas().stream().anyMatch(node -> capacities.capacity(node) < 1));
+    }
+
+    @Override
+    public boolean keepsUpAsLeader(int node) {
+        return capacities.keepsUpAsLeader(node);
     }
 
     private void sendHome(Topology topology) {
@@ -189,40 +198,25 @@ public final class MovePolicy implements BalancingPolicy {
         return health.hasLongHadSlowDisk(node, state.topology());
     }
 
+    /** What an absent node has left to its neighbours isn't spread further, since it may take it back. */
     private void choosePreferredLeaders(PendingCommit pending, boolean calm, boolean mayMovePinned) {
-        for (NodeInfo node : pending.nodes()) {
-            if (!node.mayLead()) {
-                onlyLate.remove(node.id());
-                perhapsOnlyLate.removeIf(other -> other == node.id() || !isAway(node));
-            } else if (mustNotTake(node.id(), JournalKind.HOT)) {
-                onlyLate.add(node.id());
-            }
+        if (!calm || capacities.isClusterFull() || pending.nodes().stream().anyMatch(this::isAway)) {
+            return;
         }
         for (JournalKind kind : JournalKind.values()) {
-            boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotTake(node.id(), kind));
-            var leaders = new PreferredLeaderBalancer(
+            new PreferredLeaderBalancer(
                     pending,
                     kind,
                     this::isPinned,
                     mover.stays()::hasJournal,
                     id -> pending.topology().node(id) instanceof NodeInfo node
                             && detector.isTrusted(node)
-                            && !mustNotTake(id, kind));
-            leaders.takeAll(row ->
-                    kind == JournalKind.HOT && health.mustGiveUpHotJournals(row.preferredLeader()) && !isPinned(row));
-            // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
-            if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
-                leaders.evenOut(node -> mayMovePinned && !onlyLate.contains(node) && !perhapsOnlyLate.contains(node));
-            }
+                            && !capacities.isSaturated(id)).evenOut(mayMovePinned);
         }
     }
 
     private boolean isAway(NodeInfo node) {
         return !node.mayLead() && node.duty() != NodeInfo.Duty.DECOMMISSION && !detector.isGoneForGood(node);
-    }
-
-    private boolean mustNotTake(int node, JournalKind kind) {
-        return kind == JournalKind.HOT && health.relief(node) >= HealthTable.NO_HOT_LOAD;
     }
 
     private void evacuate(HotTargets targets, Topology topology) {
@@ -245,12 +239,12 @@ public final class MovePolicy implements BalancingPolicy {
     private int trouble(JournalRow row, Topology topology) {
         for (int id : row.replicas()) {
             if (!(topology.node(id) instanceof NodeInfo node) || detector.isGoneForGood(node)) {
-                return 2;
+                return HotTargets.LOST_REPLICA;
             }
         }
         boolean hasSlowReplica =
                 row.replicas().stream().anyMatch(id -> topology.conditionOf(id).isSlowReplica());
-        return hasSlowReplica || relief(row) >= HealthTable.NO_HOT_LOAD ? 1 : 0;
+        return hasSlowReplica && !capacities.isClusterFull() ? HotTargets.SLOW_REPLICA : 0;
     }
 
     private void rehome(Topology topology) {
@@ -267,7 +261,7 @@ public final class MovePolicy implements BalancingPolicy {
         List<Move> moves = new ArrayList<>();
         for (Choice choice : choices) {
             NodeReport.HotPartition partition = choice.partition().partition();
-            reports.requested(partition, choice.to());
+            reports.requested(choice.partition(), choice.to());
             moves.add(new Move(partition.partitionId(), partition.piece(), choice.to()));
         }
         if (!moves.isEmpty()) {
@@ -277,7 +271,7 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     private NodeLoads loads(List<Located> hot, Topology topology) {
-        return new NodeLoads(topology, reports::otherCost, hot, this::handicap);
+        return new NodeLoads(topology, reports::otherCost, hot, capacities);
     }
 
     @Override
@@ -289,20 +283,8 @@ public final class MovePolicy implements BalancingPolicy {
 
     @Override
     public double ifLeading(JournalRow journal, int node, double led) {
-        return mustNotTake(node, journal.kind()) ? Double.MAX_VALUE : (led + weightOf(journal)) / (1 - handicap(node));
-    }
-
-    /** The highest step of any of the journal's nodes. */
-    private int relief(JournalRow row) {
-        int highest = 0;
-        for (int node : row.replicas()) {
-            highest = Math.max(highest, health.relief(node));
-        }
-        return highest;
-    }
-
-    /** The shares of hot partitions that the node is to be spared. */
-    private double handicap(int node) {
-        return health.relief(node) >= HealthTable.LESS_LOAD ? 0.6 : 0;
+        // A node that keeps up takes its part of the quiet journals, or their tenants would all log in to the others.
+ double capacity = capacities.capacity(node);
+ return (led + weightOf(journal)) / (journal.kind() == JournalKind.HOT || capacities.isLate(node) ? capacity : 1);
     }
 }

@@ -5,14 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
+import quire.controller.health.CapacityTable;
 import quire.controller.policy.LoadReports.Located;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 
-/** What each node leads and holds, in shares: a node that carries the mean has 1. Moves can be tried out on it. */
+/** What each node leads and holds, against its capacity: if load is spread in proportion to capacity, every node has 1. Moves can be tried out on it. */
 final class NodeLoads {
     /** A smaller mean cost a second would make differences that no client can feel look large. */
     private static final double LEAST_MEAN = 1 << 20;
@@ -21,22 +21,27 @@ final class NodeLoads {
     static final int SENDS = 3;
 
     private final Topology topology;
-    private final IntToDoubleFunction handicap;
+    private final CapacityTable capacities;
     private final double[] journals;
     private final Int2DoubleOpenHashMap led = new Int2DoubleOpenHashMap();
     private final Int2DoubleOpenHashMap held = new Int2DoubleOpenHashMap();
     private final double mean;
+    private final double meanCapacity;
 
-    /** @param handicap the shares that a node counts as leading already, because it is slow */
-    NodeLoads(Topology topology, IntToLongFunction otherCost, List<Located> hot, IntToDoubleFunction handicap) {
+    NodeLoads(Topology topology, IntToLongFunction otherCost, List<Located> hot, CapacityTable capacities) {
         this.topology = topology;
-        this.handicap = handicap;
+        this.capacities = capacities;
         this.journals = new double[topology.journals().size()];
         topology.journals().forEach(row -> add(row.id(), otherCost.applyAsLong(row.id())));
         hot.forEach(partition -> add(partition.journal(), partition.cost()));
         long workers =
                 topology.nodes().values().stream().filter(NodeInfo::takesWork).count();
         this.mean = Math.max(LEAST_MEAN, led.values().doubleStream().sum() / Math.max(1, workers));
+        this.meanCapacity = topology.nodes().values().stream()
+                .filter(NodeInfo::takesWork)
+                .mapToDouble(node -> capacities.capacity(node.id()))
+                .average()
+                .orElse(1);
     }
 
     /** A journal counts for its preferred leader, since any other leads it only for a while. */
@@ -67,9 +72,11 @@ final class NodeLoads {
         return pinned.keySet();
     }
 
-    /** The greater of what it leads and holds, with no handicap. */
+    /** Its work as a multiple of the mean, whatever its capacity. NaN if the mean is too small to matter. */
     double carriedBy(int node) {
-        return Math.max(shareOf(led.get(node)), shareOf(held.get(node)) / JournalRow.COPIES);
+        return mean == LEAST_MEAN
+                ? Double.NaN
+                : shareOf(SENDS * led.get(node) + held.get(node)) / (SENDS + JournalRow.COPIES);
     }
 
     /** The most that its leader leads, or one of its nodes holds. */
@@ -81,25 +88,69 @@ final class NodeLoads {
         return peak;
     }
 
-    /** What one more byte in the journal would add to the sum of the squares of all nodes' bytes sent and written. */
-    double burden(JournalRow row) {
-        double burden = SENDS * led(row.preferredLeader());
+    /** What each byte of that cost in the journal would add to the sum over all nodes of load squared, by capacity. That sum is least when all are equally full. */
+    double burden(JournalRow row, double cost) {
+        double burden = SENDS * ledWith(row.preferredLeader(), cost / 2);
         for (int node : row.replicas()) {
-            burden += held(node);
+            burden += heldWith(node, cost / 2);
         }
         return burden;
     }
 
     /** The journal's own load counts too, which keeps hot partitions off each other's links. */
-    double rank(JournalRow row) {
-        return burden(row) + shareOf(journals[row.id()]);
+    double rank(JournalRow row, double cost) {
+        return burden(row, cost) + shareOf(journals[row.id()]);
+    }
+
+    /** Whether a move would give more work to a node that is late already. */
+    boolean burdensLateNode(JournalRow from, JournalRow to) {
+        for (int node : to.replicas()) {
+            boolean gains = !from.replicas().contains(node)
+                    || (node == to.preferredLeader() && node != from.preferredLeader());
+            if (gains && capacities.isLate(node)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The most that any node which gains by the move would then lead or hold. */
+    double peakOfReceivers(JournalRow from, JournalRow to, double cost) {
+        double peak = to.preferredLeader() == from.preferredLeader() ? 0 : ledWith(to.preferredLeader(), cost);
+        for (int node : to.replicas()) {
+            if (!from.replicas().contains(node)) {
+                peak = Math.max(peak, heldWith(node, cost));
+            }
+        }
+        return peak;
+    }
+
+    /** Whether any node has less than its full capacity. */
+    boolean isUneven() {
+        return meanCapacity < 1;
+    }
+
+    boolean hasWeakNode(JournalRow row) {
+        return row.replicas().stream().anyMatch(node -> capacities.capacity(node) < 1);
+    }
+
+    boolean hasSaturatedNode(JournalRow row) {
+        return row.replicas().stream().anyMatch(capacities::isSaturated);
     }
 
     double led(int node) {
-        return shareOf(led.get(node)) + handicap.applyAsDouble(node);
+        return ledWith(node, 0);
     }
 
     double held(int node) {
-        return shareOf(held.get(node)) / JournalRow.COPIES + handicap.applyAsDouble(node) / 2;
+        return heldWith(node, 0);
+    }
+
+    double ledWith(int node, double cost) {
+        return shareOf(led.get(node) + cost) * meanCapacity / capacities.capacity(node);
+    }
+
+    private double heldWith(int node, double cost) {
+        return shareOf(held.get(node) + cost) / JournalRow.COPIES * meanCapacity / capacities.capacity(node);
     }
 }

@@ -42,25 +42,15 @@ final class PreferredLeaderBalancer {
         journals().forEach(row -> counts.addTo(row.preferredLeader(), 1));
     }
 
-    void takeAll(Predicate<JournalRow> hasSlowLeader) {
-        for (JournalRow row : journals()) {
-            if (hasSlowLeader.test(row)) {
-                successors(row).stream()
-                        .min(Comparator.comparingInt(this::ledBy))
-                        .ifPresent(to -> give(row, to, "is slow"));
-            }
-        }
-    }
-
-    /** As after growth, a long absence or a slow spell. A journal that is pinned changes leader only if no other will do. */
-    void evenOut(IntPredicate mayTakePinned) {
+    /** As after growth or a long absence. A journal that is pinned changes leader only if no other will do. */
+    void evenOut(boolean mayMovePinned) {
         int most = counts.values().intStream().max().orElse(0);
         List<Integer> takers = pending.topology().nodes().keySet().stream()
                 .filter(node -> ledBy(node) + 2 <= most && mayLead.test(node))
                 .sorted(Comparator.comparingInt(this::ledBy))
                 .toList();
         for (int node : takers) {
-            while (takeOne(node, false) || (mayTakePinned.test(node) && takeOne(node, true))) {}
+            while (takeOne(node, false) || (mayMovePinned && takeOne(node, true))) {}
         }
     }
 
@@ -90,7 +80,7 @@ final class PreferredLeaderBalancer {
                 }
                 if (counts.get(from) >= counts.get(taker) + 2) {
                     for (Step step = steps.get(from); step != null; step = steps.get(step.to())) {
-                        give(step.row(), step.to(), "leads more than its share");
+                        give(step.row(), step.to());
                     }
                     return true;
                 }
@@ -119,8 +109,8 @@ final class PreferredLeaderBalancer {
                 .toList();
     }
 
-    private void give(JournalRow row, int to, String reason) {
-        LOG.info("Node {} is to lead journal {}, since node {} {}", to, row.id(), row.preferredLeader(), reason);
+    private void give(JournalRow row, int to) {
+        LOG.info("Node {} is to lead journal {}, since node {} leads more than its share", to, row.id(), row.preferredLeader());
         counts.addTo(row.preferredLeader(), -1);
         counts.addTo(to, 1);
         pending.put(row.withPreferredLeader(to));

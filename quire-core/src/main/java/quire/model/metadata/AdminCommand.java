@@ -17,6 +17,7 @@ public sealed interface AdminCommand
                 AdminCommand.ConfigureGroup,
                 AdminCommand.ReserveProducerIds,
                 AdminCommand.SetDuty,
+                AdminCommand.ResetCapacity,
                 AdminCommand.AboutDisks,
                 AdminCommand.FinaliseUpgrade,
                 AdminCommand.SetControllers,
@@ -53,6 +54,10 @@ public sealed interface AdminCommand
     record ReserveProducerIds(int count) implements AdminCommand {}
 
     record SetDuty(int node, NodeInfo.Duty duty) implements AdminCommand {}
+
+    /** Gives a node its full share of hot load again, without waiting for the next trial. */
+    @Since(3)
+    record ResetCapacity(int node) implements AdminCommand {}
 
     /**
      * An operator's word that ends a wait after an outage. An outage can come before a finalisation, and a dead node prevents one. So
@@ -131,6 +136,7 @@ public sealed interface AdminCommand
                     (m, out) -> out.int32(m.node()).constant(m.duty()),
                     in -> new SetDuty(in.int32(), in.constant(NodeInfo.Duty.values())))
             .add(82, DeclareLost.class, (m, out) -> out.int32(m.node()), in -> new DeclareLost(in.int32()))
+            .add(84, ResetCapacity.class, (m, out) -> out.int32(m.node()), in -> new ResetCapacity(in.int32()))
             .add(83, TrustCopies.class, (_, _) -> {}, _ -> new TrustCopies())
             .add(81, FinaliseUpgrade.class, (_, _) -> {}, _ -> new FinaliseUpgrade())
             .add(6, AcceptLoss.class, (m, out) -> out.int32(m.journal()), in -> new AcceptLoss(in.int32()))

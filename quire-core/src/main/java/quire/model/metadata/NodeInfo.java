@@ -5,6 +5,7 @@ import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Coded;
+import quire.model.codec.Since;
 
 /**
  * The controller's row for a node.
@@ -22,7 +23,8 @@ public record NodeInfo(
         Duty duty,
         List<Address> twins,
         int maxProducers,
-        NodeCondition condition) {
+        NodeCondition condition,
+        @Since(3) Strain strain) {
     /** The order in which nodes are wanted as leaders. All that take no work are last, and equal. */
     public static final Comparator<NodeInfo> FITTEST_FIRST = Comparator.comparing((NodeInfo node) -> !node.takesWork())
             .thenComparing(node -> node.takesWork() ? node.condition() : NodeCondition.HEALTHY);
@@ -31,7 +33,7 @@ public record NodeInfo(
     public static final int HEAP_BYTES_PER_PRODUCER = 6 * 320;
 
     public NodeInfo(Member member, Address address, String rack, Liveness liveness, Duty duty) {
-        this(member, address, rack, liveness, duty, List.of(), 0, NodeCondition.HEALTHY);
+        this(member, address, rack, liveness, duty, List.of(), 0, NodeCondition.HEALTHY, Strain.NONE);
     }
 
     public enum Liveness implements Coded {
@@ -97,7 +99,7 @@ public record NodeInfo(
     /** The same node, once it {@linkplain #isLost is lost}. */
     public NodeInfo asLost() {
         var marked = new Member(id(), member.incarnation(), Member.LOST_DISK);
-        return new NodeInfo(marked, address, rack, Liveness.FENCED, duty, twins, maxProducers, condition);
+        return new NodeInfo(marked, address, rack, Liveness.FENCED, duty, twins, maxProducers, condition, strain);
     }
 
     /** Whether it should be in in-sync sets when there is a choice. */
@@ -115,6 +117,10 @@ public record NodeInfo(
         return takesWork() && !isDemoted();
     }
 
+    public NodeHealth health() {
+        return !isRunning() ? NodeHealth.SILENT : isDemoted() ? NodeHealth.FAULTY : strain.health();
+    }
+
     public boolean isDemoted() {
         return condition != NodeCondition.HEALTHY;
     }
@@ -125,19 +131,23 @@ public record NodeInfo(
     }
 
     public NodeInfo with(Liveness newLiveness) {
-        return new NodeInfo(member, address, rack, newLiveness, duty, twins, maxProducers, condition);
+        return new NodeInfo(member, address, rack, newLiveness, duty, twins, maxProducers, condition, strain);
     }
 
     public NodeInfo with(Duty newDuty) {
-        return new NodeInfo(member, address, rack, liveness, newDuty, twins, maxProducers, condition);
+        return new NodeInfo(member, address, rack, liveness, newDuty, twins, maxProducers, condition, strain);
     }
 
     public NodeInfo with(NodeCondition newCondition) {
-        return new NodeInfo(member, address, rack, liveness, duty, twins, maxProducers, newCondition);
+        return new NodeInfo(member, address, rack, liveness, duty, twins, maxProducers, newCondition, strain);
+    }
+
+    public NodeInfo with(Strain newStrain) {
+        return new NodeInfo(member, address, rack, liveness, duty, twins, maxProducers, condition, newStrain);
     }
 
     public NodeInfo withTwins(List<Address> newTwins) {
-        return new NodeInfo(member, address, rack, liveness, duty, newTwins, maxProducers, condition);
+        return new NodeInfo(member, address, rack, liveness, duty, newTwins, maxProducers, condition, strain);
     }
 
     public void write(ByteWriter out) {
@@ -148,7 +158,8 @@ public record NodeInfo(
                 .constant(duty)
                 .structs(twins, Address::write)
                 .int32(maxProducers)
-                .constant(condition);
+                .constant(condition)
+.struct(strain, Strain::write);
     }
 
     public static NodeInfo read(ByteReader in) {
@@ -160,6 +171,7 @@ public record NodeInfo(
                 in.constant(Duty.values()),
                 in.structs(Address::read),
                 in.int32(),
-                in.constant(NodeCondition.values()));
+                in.constant(NodeCondition.values()),
+in.struct(Strain::read));
     }
 }

@@ -15,14 +15,13 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
-import quire.protocol.NodeReport.Commits;
 
 /** Node 1 has restarted, and is the preferred leader of two journals that node 2 leads meanwhile. */
 class HandoverThrottleTest {
     private static final int RETURNED = 1;
-    private static final int USUAL_MILLIS = 20;
 
-    private final HandoverThrottle throttle = new HandoverThrottle();
+    private boolean keepsUp;
+    private final HandoverThrottle throttle = new HandoverThrottle(_ -> keepsUp);
     private final PendingCommit pending = new PendingCommit(new Topology(new TreeMap<>(), List.of()));
 
     HandoverThrottleTest() {
@@ -38,13 +37,13 @@ class HandoverThrottleTest {
     @Test
     void aNodeLeadsNothingUntilItHasCaughtUpOnEverythingAndThenBeginsWithOneJournal() {
         pending.put(journal(1).withInSync(members(2, 3)));
-        assertEquals(List.of(0, 0, 0), admittedEachSecond(3, USUAL_MILLIS));
+        assertEquals(List.of(0, 0, 0), admittedEachSecond(3, true));
 
         pending.put(journal(1).withInSync(members(1, 2, 3)));
-        assertEquals(List.of(1), admittedEachSecond(1, USUAL_MILLIS));
+        assertEquals(List.of(1), admittedEachSecond(1, true));
 
         pending.put(journal(0).withLeader(RETURNED));
-        assertEquals(List.of(2), admittedEachSecond(1, USUAL_MILLIS));
+        assertEquals(List.of(2), admittedEachSecond(1, true));
     }
 
     @Test
@@ -52,27 +51,22 @@ class HandoverThrottleTest {
         pending.put(journal(1).withInSync(members(2, 3)));
 
         int patience = HandoverThrottle.CATCH_UP_PATIENCE_SECONDS;
-        assertEquals(Collections.nCopies(patience, 0), admittedEachSecond(patience, USUAL_MILLIS));
-        assertEquals(List.of(1), admittedEachSecond(1, USUAL_MILLIS));
+        assertEquals(Collections.nCopies(patience, 0), admittedEachSecond(patience, true));
+        assertEquals(List.of(1), admittedEachSecond(1, true));
     }
 
     @Test
     void aNodeThatCommitsLateGetsItsJournalsSlowlyUntilItKeepsUp() {
         pending.put(journal(0).withLeader(RETURNED));
 
-        assertEquals(List.of(0, 0, 0, 0, 1, 0), admittedEachSecond(6, 3 * USUAL_MILLIS));
-        assertEquals(List.of(2, 2), admittedEachSecond(2, USUAL_MILLIS + 5));
+        assertEquals(List.of(0, 0, 0, 0, 1, 0), admittedEachSecond(6, false));
+        assertEquals(List.of(2, 2), admittedEachSecond(2, true));
     }
 
-    private List<Integer> admittedEachSecond(int seconds, int commitMillis) {
+    private List<Integer> admittedEachSecond(int seconds, boolean isOnTime) {
+        keepsUp = isOnTime;
         return IntStream.range(0, seconds)
-                .mapToObj(_ -> {
-                    for (int node = 1; node <= 3; node++) {
-                        throttle.report(
-                                node, new Commits(1000, 1_000_000L * (node == RETURNED ? commitMillis : USUAL_MILLIS)));
-                    }
-                    return throttle.admit(Set.of(RETURNED), pending.topology()).get(RETURNED);
-                })
+                .mapToObj(_ -> throttle.admit(Set.of(RETURNED), pending.topology()).get(RETURNED))
                 .toList();
     }
 

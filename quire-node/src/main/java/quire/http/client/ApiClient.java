@@ -244,6 +244,10 @@ public final class ApiClient {
         call("POST", "api/node/lost?node=" + id);
     }
 
+    public void resetCapacity(int id) throws IOException {
+        call("POST", "api/node/reset-capacity?node=" + id);
+    }
+
     public void trustCopies() throws IOException {
         call("POST", "api/node/trust-copies");
     }

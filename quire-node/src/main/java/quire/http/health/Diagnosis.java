@@ -28,7 +28,9 @@ import quire.model.metadata.Address;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
+import quire.model.metadata.NodeHealth;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Strain;
 import quire.model.metadata.Topic;
 import quire.quorum.QuorumStatus;
 import quire.storage.Store;
@@ -69,6 +71,7 @@ public final class Diagnosis {
         checkWrites(journals);
         checkMoves(journals);
         nodes.forEach(this::checkNode);
+        lesser.addAll(Overloads.among(nodes));
         checkLinks();
         survey.hungDisksAmong(List.copyOf(ids)).ifPresent(lesser::add);
         checkCopies(journals);
@@ -161,7 +164,9 @@ public final class Diagnosis {
                 Objects.toString(survey.addresses().get(id), ""),
                 known == null ? "" : known.rack(),
                 stateOf(known, report),
+                known == null ? NodeHealth.SILENT : known.health(),
                 survey.topology().conditionOf(id),
+                (known == null ? Strain.NONE : known.strain()).capacityPercent(),
                 survey.duty(id),
                 survey.controllers().contains(id),
                 (int) journals.stream()

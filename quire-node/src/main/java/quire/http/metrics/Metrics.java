@@ -30,6 +30,8 @@ import quire.kafka.KafkaStats;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
+import quire.model.metadata.NodeHealth;
+import quire.model.metadata.NodeInfo;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.quorum.QuorumStatus;
@@ -65,6 +67,9 @@ public final class Metrics {
             metrics.zones(cluster.topology());
             LagMetrics.write(node, inventory, metrics.out);
             metrics.condition(cluster.topology().conditionOf(report.id()));
+            if (cluster.topology().node(report.id()) instanceof NodeInfo own) {
+                metrics.health(own);
+            }
         }
         if (node.tls() instanceof Tls tls) {
             metrics.security(tls.folder());
@@ -82,6 +87,21 @@ public final class Metrics {
                     "condition",
                     each.name().toLowerCase(Locale.ROOT));
         }
+    }
+
+    private void health(NodeInfo own) {
+        for (NodeHealth each : NodeHealth.values()) {
+            out.flag(
+                    "quire.node.health",
+                    each == own.health(),
+                    "1 for the controller's verdict on this node.",
+                    "health",
+                    each.name().toLowerCase(Locale.ROOT));
+        }
+        out.gauge(
+                "quire.node.capacity.percent",
+                own.strain().capacityPercent(),
+                "How much of a sound node's share of hot load this node is given.");
     }
 
     private void node(NodeStatusReport report) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.NodeCondition;
+import quire.model.metadata.NodeHealth;
 import quire.model.metadata.NodeInfo;
 
 /**
@@ -47,7 +48,9 @@ public record ClusterReport(
     }
 
     /**
-     * @param condition the controller's judgement of it, which says nothing of a node that is down
+     * @param health the controller's verdict; null from a node of release 0.3.0
+     * @param condition the fault for which it is demoted, if any. It says nothing of a node that is down.
+     * @param capacityPercent of a sound node's share of hot load
      * @param leads journals
      * @param holds journals of which it is a replica
      * @param inSync those on which it is in sync
@@ -58,7 +61,9 @@ public record ClusterReport(
             String address,
             String rack,
             NodeState state,
+            @Nullable NodeHealth health,
             NodeCondition condition,
+            int capacityPercent,
             NodeInfo.Duty duty,
             boolean controller,
             int leads,

@@ -1,0 +1,213 @@
+package quire.controller.health;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.health.NodeCapacity.Cause;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
+import quire.model.metadata.NodeCondition;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Strain;
+import quire.model.metadata.Topology;
+
+/** Every node's {@link NodeCapacity}, and whose lateness it is: one node's, its follower's, or the whole cluster's. */
+public final class CapacityTable {
+    private static final Logger LOG = LoggerFactory.getLogger(CapacityTable.class);
+
+    /** For which all nodes must have queues before the cluster counts as full. */
+    private static final double FILLING_SECONDS = 2;
+
+    /** After an overload, nodes work off their backlogs at different times, and both delays and loads mislead. */
+    private static final double DRAINING_SECONDS = 10;
+
+    /** A load that fills the cluster for longer is its usual one, and excuses no node's fault. */
+    private static final double LONGEST_SURGE_SECONDS = 60;
+
+    private final Readings readings;
+    private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
+    private final Map<Integer, Member> members = new HashMap<>();
+
+    /** One that has yet to catch up after an absence hasn't fallen out of any in-sync set. */
+    private final Set<Integer> caughtUp = new HashSet<>();
+
+    /** Those that were late with their own commits in the last second. */
+    private final Set<Integer> lateLeaders = new HashSet<>();
+
+    private IntToDoubleFunction carried = _ -> Double.NaN;
+    private List<JournalRow> swamped = List.of();
+    private double queuedSeconds;
+    private double drainingSeconds;
+    private double fullSeconds;
+
+    CapacityTable(Readings readings) {
+        this.readings = readings;
+    }
+
+    /**
+     * @param shares each node's load as a multiple of the mean, or NaN if the mean is too small to matter
+     * @param journals those with a partition that is a node's share or more by itself
+     */
+    public void noteLoads(IntToDoubleFunction shares, List<JournalRow> journals) {
+        carried = shares;
+        swamped = journals;
+    }
+
+    /** Of a sound node's. */
+    public double capacity(int node) {
+        return capacities.get(node) instanceof NodeCapacity capacity ? capacity.fraction() : 1;
+    }
+
+    /** Whether the node has no room for more, and may be accepting less than it is offered. */
+    public boolean isLate(int node) {
+        return capacities.get(node) instanceof NodeCapacity capacity && (capacity.isLate() || capacity.isSaturated());
+    }
+
+    public boolean isSaturated(int node) {
+        return capacities.get(node) instanceof NodeCapacity capacity && capacity.isSaturated();
+    }
+
+    /** Whether its commits kept pace with its peers' in the last second. Unlike the verdict, this makes no allowance for a new process. */
+    public boolean keepsUpAsLeader(int node) {
+        return !lateLeaders.contains(node);
+    }
+
+    /** Whether no node has room, so that moving load would only add work. */
+    public boolean isClusterFull() {
+        return drainingSeconds > 0;
+    }
+
+    /** No node is on time then, though each keeps up with the others. */
+    boolean isInSurge() {
+        return isClusterFull() && fullSeconds < LONGEST_SURGE_SECONDS;
+    }
+
+    Strain strainOf(NodeInfo node) {
+        return capacityOf(node).strain(isClusterFull());
+    }
+
+    void reset(NodeInfo node) {
+        capacityOf(node).reset();
+    }
+
+    /** @param held each node's journals */
+    void review(
+            Topology topology,
+            Map<Integer, List<JournalRow>> held,
+            Function<NodeInfo, NodeHealthHistory> histories,
+            double seconds) {
+        capacities.keySet().retainAll(topology.nodes().keySet());
+        members.keySet().retainAll(topology.nodes().keySet());
+        reviewCluster(topology, seconds);
+        lateLeaders.clear();
+        Set<Integer> lateFollowers = new HashSet<>();
+        for (int id : topology.nodes().keySet()) {
+            if (readings.ratioAsLeader(id) > NodeCapacity.LATE) {
+                lateLeaders.add(id);
+            }
+            if (readings.ratioAsFollower(id) > NodeCapacity.LATE) {
+                lateFollowers.add(id);
+            }
+        }
+        for (NodeInfo node : topology.nodes().values()) {
+            review(node, held.getOrDefault(node.id(), List.of()), histories.apply(node), lateFollowers, seconds);
+        }
+    }
+
+    private void reviewCluster(Topology topology, double seconds) {
+        boolean wasFull = isClusterFull();
+        boolean hasLoad = topology.nodes().keySet().stream().anyMatch(id -> carried.applyAsDouble(id) > 0);
+        queuedSeconds = hasLoad && readings.haveAllNodesQueues(topology) ? queuedSeconds + seconds : 0;
+        drainingSeconds = queuedSeconds > FILLING_SECONDS - seconds / 2 ? DRAINING_SECONDS : drainingSeconds - seconds;
+        fullSeconds = isClusterFull() ? fullSeconds + seconds : 0;
+        if (isClusterFull() != wasFull) {
+            LOG.info(wasFull ? "The nodes have room again" : "All nodes are full, so no load is moved between them");
+        }
+    }
+
+    private void review(
+            NodeInfo node,
+            List<JournalRow> held,
+            NodeHealthHistory history,
+            Set<Integer> lateFollowers,
+            double seconds) {
+        int id = node.id();
+        NodeCapacity capacity = capacityOf(node);
+        NodeCondition condition = history.verdict(node.condition());
+        if (node.isRunning() && condition.isSlowReplica()) {
+            capacity.noteFault(condition.phrase());
+        }
+        if (!node.mayLead() || condition.isSlowReplica() || isClusterFull()) {
+            caughtUp.remove(id);
+            capacity.suspend();
+            return;
+        }
+        double ratio = latenessOf(node, held, lateFollowers);
+        // Cold code, and work that it does for another node or to become a replica, will pass by themselves.
+        if (ratio > NodeCapacity.LATE && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
+            caughtUp.remove(id);
+            capacity.suspend();
+        } else {
+            capacity.observe(ratio, seconds, carried.applyAsDouble(id), causeOfLateness(id, history));
+        }
+    }
+
+    private Cause causeOfLateness(int id, NodeHealthHistory history) {
+        if (!history.hasMoreLoadThanItHasBorne()) {
+            return Cause.WEAKNESS;
+        }
+        // A follower is to blame after all if the other one keeps up with the same partition.
+        return swamped.stream()
+                        .filter(row -> row.replicas().contains(id))
+                        .anyMatch(row -> row.leader() == id
+                                || row.replicasBut(row.leader()).stream().allMatch(this::isBehindPeers))
+                ? Cause.ONE_PARTITION
+                : Cause.MORE_LOAD;
+    }
+
+    private boolean isBehindPeers(int node) {
+        return capacities.get(node) instanceof NodeCapacity capacity && !capacity.isOnTime();
+    }
+
+    /** The worse of its delays as a follower and as a leader, as a multiple of its peers'. NaN if neither was measured. */
+    private double latenessOf(NodeInfo node, List<JournalRow> held, Set<Integer> lateFollowers) {
+        int id = node.id();
+        if (held.stream()
+                .noneMatch(row ->
+                        row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member()))) {
+            caughtUp.add(id);
+        } else if (caughtUp.contains(id)) {
+            return NodeCapacity.LATEST;
+        }
+        boolean waitsForFollower = held.stream()
+                .filter(row -> row.leader() == id)
+                .flatMap(row -> row.replicasBut(id).stream())
+                .anyMatch(lateFollowers::contains);
+        double asFollower = readings.ratioAsFollower(id);
+        // A very hot partition's commits wait for their pace, on any node.
+        boolean isSwamped = swamped.stream().anyMatch(row -> row.replicas().contains(id));
+        double asLeader = waitsForFollower || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
+        return Double.isNaN(asFollower) || asLeader > asFollower ? asLeader : asFollower;
+    }
+
+    private static boolean hasPassingWork(int id, List<JournalRow> held) {
+        return held.stream()
+                .anyMatch(row -> (row.leader() == id && row.awaitsPreferredLeader())
+                        || (row.isMoving() && row.newcomer() == id));
+    }
+
+    private NodeCapacity capacityOf(NodeInfo node) {
+        NodeCapacity capacity = capacities.computeIfAbsent(node.id(), id -> new NodeCapacity(id, node.strain()));
+        if (members.put(node.id(), node.member()) instanceof Member before && !before.equals(node.member())) {
+            caughtUp.remove(node.id());
+            capacity.noteRestart();
+        }
+        return capacity;
+    }
+}

@@ -1,0 +1,194 @@
+package quire.controller.health;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.metadata.NodeHealth;
+import quire.model.metadata.Strain;
+
+/**
+ * What one node can carry, as a percentage of what a sound node can. A node that stays late is taken to manage half of what it
+ * carried meanwhile. One that is on time gets a tenth back every few seconds, since only load can show whether it has healed.
+ * In between, the figure stays, so a node that is simply weaker settles where it is neither. Each trial that fails doubles the
+ * pause before the next, because trials move partitions, and a partition can move only so often.
+ */
+final class NodeCapacity {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCapacity.class);
+
+    /** Multiples of what its peers take. No second counts for more than the last, so that one pause is never enough. */
+    private static final double ON_TIME = 1.2;
+
+    static final double LATE = 1.75;
+    static final double LATEST = 4;
+
+    private static final double SMOOTHING = 0.3;
+
+    /** Of a node that is just late. One that is later needs fewer in proportion, down to four. */
+    private static final double LASTING_SECONDS = 15;
+
+    private static final int FULL = 100;
+    private static final int HALF = 50;
+    private static final int LEAST = 5;
+    private static final int STEP = 10;
+    private static final double STEP_SECONDS = 2;
+
+    /** In shares. A trial that is further ahead of the load than this has shown nothing yet, and slows down. */
+    private static final double LEAD = 0.3;
+
+    private static final double MOST_CREDIT = 1.5;
+    private static final double UNTRIED_SECOND = 0.4;
+    private static final double FIRST_PAUSE_SECONDS = 3;
+    private static final double LONGEST_PAUSE_SECONDS = 3600;
+
+    /** After so long with its full share, a node's next trouble is a new one. */
+    private static final double RELAPSE_SECONDS = 30;
+
+    /** A node that still carries so much of what it did at the last cut has been unable to shed. */
+    private static final double UNSHED = 0.85;
+
+    /** What a node's lateness would be put down to. */
+    enum Cause {
+        /** It has been on time with as much load, so it manages less than a share now. */
+        WEAKNESS,
+        /** It has more load than it has been on time with. If that is two shares or more, it is no weaker than the next node. */
+        MORE_LOAD,
+        /** That load is a partition which would fill the next node too, and mustn't be passed round. */
+        ONE_PARTITION
+    }
+
+    private final int node;
+    private int percent;
+    private boolean isSaturated;
+    private boolean isStuck;
+    private double lateness = 1;
+    private double lateSeconds;
+    private double onTimeSeconds;
+    private double pauseSeconds = FIRST_PAUSE_SECONDS;
+    private double fullSeconds;
+    private boolean isOnTrial;
+    private double carriedAtCut;
+
+    /** @param known from the node's row, so that a new controller goes on where the last one was */
+    NodeCapacity(int node, Strain known) {
+        this.node = node;
+        this.percent = Math.clamp(known.capacityPercent(), LEAST, FULL);
+    }
+
+    /**
+     * Takes in a second in which the node did its own work, and could be compared with others.
+     *
+     * @param ratio of its delay to its peers', or NaN if it had nothing to do, which counts as good news
+     * @param carried its load in shares, or NaN if the cluster has too little to speak of shares
+     */
+    void observe(double ratio, double seconds, double carried, Cause cause) {
+        double latest = Double.isNaN(ratio) ? 1 : Math.min(ratio, LATEST);
+        lateness += SMOOTHING * (latest - lateness);
+        fullSeconds = percent == FULL ? fullSeconds + seconds : 0;
+        if (isLate()) {
+            onTimeSeconds = 0;
+            lateSeconds += seconds * Math.max(0, Math.min(latest, lateness) - 1) / (LATE - 1);
+            if (lateSeconds >= LASTING_SECONDS) {
+                cut(Double.isNaN(carried) ? fraction() : carried, cause);
+            }
+            return;
+        }
+        lateSeconds -= Math.clamp(lateSeconds, -seconds, 2 * seconds);
+        // The nearer it is to being late, the slower the trial.
+        double credit = Math.clamp((ON_TIME - latest) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
+        onTimeSeconds += credit * seconds * (isOnTrial && carried < fraction() - LEAD ? UNTRIED_SECOND : 1);
+        onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds);
+        isSaturated &= !isOnTime() && lateSeconds != 0;
+        if (percent < FULL && onTimeSeconds >= (isOnTrial ? STEP_SECONDS : pauseSeconds)) {
+            isOnTrial = true;
+            set(percent + STEP, "keeps up");
+        }
+    }
+
+    private void cut(double carried, Cause cause) {
+        isStuck = isSaturated && carried >= UNSHED * carriedAtCut;
+        isSaturated = true;
+        carriedAtCut = carried;
+        // What it sheds takes some seconds to show in its delays.
+        lateSeconds = -LASTING_SECONDS / 2;
+        if (cause != Cause.ONE_PARTITION) {
+            lower((int) (HALF * (cause == Cause.MORE_LOAD ? carried : Math.min(1, carried))), "is later than its peers");
+        }
+    }
+
+    /** For a second in which it is too slow to be a replica. On its return, a full share might make it as slow as before. */
+    void noteFault(String phrase) {
+        lower(isOnTrial ? percent / 2 : HALF, phrase);
+        suspend();
+    }
+
+    private void lower(int most, String reason) {
+        if (isOnTrial) {
+            pauseSeconds = fullSeconds > RELAPSE_SECONDS
+                    ? FIRST_PAUSE_SECONDS
+                    : Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
+        }
+        isOnTrial = false;
+        set(Math.min(percent, most), reason);
+    }
+
+    /** For a second whose delays say nothing about the node's own capacity. */
+    void suspend() {
+        isSaturated = false;
+        lateness = 1;
+        lateSeconds = 0;
+        onTimeSeconds = 0;
+    }
+
+    /** A restart may have been the cure. */
+    void noteRestart() {
+        startAfresh(Math.max(percent, HALF), "has restarted");
+    }
+
+    void reset() {
+        startAfresh(FULL, "was reset by an operator");
+    }
+
+    private void startAfresh(int newPercent, String reason) {
+        suspend();
+        isOnTrial = false;
+        pauseSeconds = FIRST_PAUSE_SECONDS;
+        set(newPercent, reason);
+    }
+
+    private void set(int wanted, String reason) {
+        int before = percent;
+        percent = Math.clamp(wanted, LEAST, FULL);
+        onTimeSeconds = 0;
+        if (percent != before) {
+            LOG.info("Node {} {}. Its share is now {}% of hot partitions", node, reason, percent);
+        }
+    }
+
+    double fraction() {
+        return (double) percent / FULL;
+    }
+
+    /** In the last few seconds, which may not be enough for a verdict. */
+    boolean isLate() {
+        return lateness > LATE;
+    }
+
+    boolean isOnTime() {
+        return lateness < ON_TIME;
+    }
+
+    boolean isSaturated() {
+        return isSaturated;
+    }
+
+    Strain strain(boolean isClusterFull) {
+        NodeHealth health;
+        if (isClusterFull || (isSaturated && isStuck)) {
+            health = NodeHealth.OVERLOADED;
+        } else if (isSaturated) {
+            health = NodeHealth.SATURATED;
+        } else {
+            health = percent < FULL ? NodeHealth.LIMITED : NodeHealth.HEALTHY;
+        }
+        return new Strain(health, FULL - percent);
+    }
+}

@@ -1,0 +1,134 @@
+package quire.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quire.model.metadata.NodeHealth;
+
+/**
+ * Seeded faults against the balancer, at two thirds of what the nodes sustain. The nodes differ in speed, and one that is full holds its
+ * producers back. {@code -Dpeak.seeds=N} runs more seeds.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class PeakFaultsTest {
+    private static final double UTILISATION = 0.55;
+    private static final int RECOVERY_SECONDS = 60;
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("peak.seeds", 24));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aMinuteAfterAnyTwoFaultsInARowTheClusterIsAsBefore(int seed) {
+        var run = new Run(seed);
+
+        int first = run.random.nextInt(run.nodes);
+        run.strike(first);
+        run.cluster.run(run.random.nextInt(20));
+        // The same node, the next in its zone, or any.
+        run.strike(List.of(first, (first + 3) % run.nodes, run.random.nextInt(run.nodes))
+                .get(run.random.nextInt(3)));
+        run.cluster.run(RECOVERY_SECONDS);
+
+        run.assertAsBefore();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aThreefoldOverloadMovesNothingAndLeavesNoTrace(int seed) {
+        var run = new Run(seed);
+
+        run.multiplyLoad(3);
+        run.cluster.run(5);
+        assertThat(run.cluster.state.topology().nodes().values())
+                .allMatch(node -> node.health() == NodeHealth.OVERLOADED);
+        run.cluster.forgetMoves();
+        run.cluster.run(25);
+        assertThat(run.cluster.moves()).isEmpty();
+        run.multiplyLoad(1 / 3.0);
+        run.cluster.run(RECOVERY_SECONDS);
+
+        assertThat(run.cluster.handovers).isEmpty();
+        run.assertAsBefore();
+    }
+
+    static final class Run {
+        final Random random;
+        final int nodes;
+        final ModelCluster cluster;
+        private final ModelTraffic traffic;
+        private final List<String> story = new ArrayList<>();
+        private final List<Integer> leaders;
+        private final double[] work;
+        private final int[] capacities;
+
+        Run(int seed) {
+            random = new Random(1_000_003L * seed);
+            nodes = List.of(6, 6, 9, 15).get(seed % 4);
+            cluster = new ModelCluster(nodes, 600, seed);
+            traffic = cluster.traffic;
+            IntStream.range(0, nodes).forEach(node -> traffic.speeds.put(node, random.nextDouble(0.9, 1.25)));
+            traffic.holdsBack = true;
+            traffic.heat(BalancingTest.hotSet(cluster, 0, 600).subList(0, 12 * nodes), 0.5, 5e7 * nodes);
+            cluster.run(20);
+            traffic.utilisation = UTILISATION;
+            cluster.run(60);
+            cluster.forgetMoves();
+            leaders = cluster.leaders();
+            work = IntStream.range(0, nodes).mapToDouble(this::workOf).toArray();
+            capacities = IntStream.range(0, nodes).map(cluster::capacityOf).toArray();
+        }
+
+        void strike(int node) {
+            int seconds = random.nextInt(10, 61);
+            double usual = traffic.speeds.getOrDefault(node, 1.0);
+            double part = List.of(0.0, 0.02, 0.3, 0.5).get(random.nextInt(4));
+            boolean controllerChanges = random.nextInt(4) == 0;
+            story.add("node %d at %.2f of its speed for %d s".formatted(node, part, seconds));
+            if (part == 0) {
+                cluster.stop(node);
+            } else {
+                traffic.speeds.put(node, part * usual);
+            }
+            cluster.run(seconds);
+            traffic.speeds.put(node, usual);
+            if (part == 0) {
+                cluster.start(node);
+            }
+            if (controllerChanges) {
+                story.add("a new controller");
+                cluster.replaceController();
+            }
+        }
+
+        void multiplyLoad(double factor) {
+            traffic.rates.replaceAll((_, rate) -> factor * rate);
+            traffic.utilisation *= factor;
+        }
+
+        private double workOf(int node) {
+            return (traffic.led(node) + traffic.held(node)) / 2;
+        }
+
+        void assertAsBefore() {
+            assertThat(traffic.secondsBehind()).as("lag after %s", story).isLessThan(0.1);
+            assertThat(cluster.leaders()).as("leaders after %s", story).isEqualTo(leaders);
+            for (int node = 0; node < nodes; node++) {
+                assertThat(cluster.capacityOf(node))
+                        .as("node %d's capacity after %s", node, story)
+                        .isGreaterThanOrEqualTo(capacities[node]);
+                assertThat(workOf(node))
+                        .as("node %d's work after %s", node, story)
+                        .isBetween(work[node] - 0.2, work[node] + 0.2);
+            }
+        }
+    }
+}
