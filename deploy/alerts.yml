@@ -43,6 +43,14 @@ groups:
           summary: "{{ $labels.instance }} is demoted: {{ $labels.condition }}."
           runbook: docs/runbooks/demoted-node.md
 
+      - alert: QuireNodeOverloaded
+        expr: quire_node_health{health="overloaded"} == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is late, and its load has nowhere to go."
+          runbook: docs/runbooks/overloaded-node.md
+
       - alert: QuireDiskFull
         expr: quire_disk_full == 1
         for: 30s

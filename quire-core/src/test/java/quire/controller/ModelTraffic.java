@@ -165,6 +165,9 @@ final class ModelTraffic {
                     + 3 * led[node] * mean
                     + (replaying.contains(node) ? 1e8 : 0)
                     + (filledByClients.contains(node) ? 1e10 : 0);
+            if (holdsBack) {
+                rate = 3 * (held[node] + led[node]) * mean / Math.max(1, busy(node));
+            }
             carriedBytes.merge(node, (long) (rate / Ticks.PER_SECOND), Long::sum);
         }
         leaders.values().forEach(leader -> leader.meter().tick());

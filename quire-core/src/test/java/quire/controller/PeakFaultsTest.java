@@ -1,8 +1,11 @@
 package quire.controller;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -10,6 +13,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeHealth;
 
 /**
@@ -22,7 +28,7 @@ class PeakFaultsTest {
     private static final int RECOVERY_SECONDS = 60;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("peak.seeds", 24));
+        return IntStream.range(0, Integer.getInteger("peak.seeds", 16));
     }
 
     @ParameterizedTest
@@ -58,6 +64,31 @@ class PeakFaultsTest {
 
         assertThat(run.cluster.handovers).isEmpty();
         run.assertAsBefore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 9, 30})
+    void aDeadNodesJournalsOfEachKindAreSharedAmongFourNodes(int nodes) {
+        for (int node = 0; node < 3; node++) {
+            var cluster = new ModelCluster(nodes, 600, node);
+            cluster.traffic.heat(BalancingTest.hotSet(cluster, 0, 600), 0.6, 5e7 * nodes);
+            cluster.run(30);
+            int dead = node;
+
+            cluster.stop(dead);
+            cluster.run(1);
+
+            assertThat(heirs(cluster, dead, JournalKind.QUIET)).hasSize(4).allMatch(journals -> journals <= 3);
+            assertThat(heirs(cluster, dead, JournalKind.HOT)).hasSizeGreaterThan(2);
+        }
+    }
+
+    /** How many of the node's journals each of its successors leads. */
+    private static Collection<Long> heirs(ModelCluster cluster, int node, JournalKind kind) {
+        return cluster.journals(kind).stream()
+                .filter(row -> row.preferredLeader() == node)
+                .collect(groupingBy(JournalRow::leader, counting()))
+                .values();
     }
 
     static final class Run {

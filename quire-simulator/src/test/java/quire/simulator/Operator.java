@@ -169,6 +169,9 @@ final class Operator {
                 ? random.oneOf(List.of(NodeInfo.Duty.MAINTENANCE, NodeInfo.Duty.DECOMMISSION))
                 : NodeInfo.Duty.NORMAL;
         submit(new AdminCommand.SetDuty(node.id(), duty));
+        cluster.topology().nodes().values().stream()
+                .filter(limited -> limited.strain().lostPercent() > 0)
+                .forEach(limited -> submit(new AdminCommand.ResetCapacity(limited.id())));
     }
 
     /** A node that holds nothing, and that nobody has switched off yet. If there is none, it orders a decommission. */

@@ -1,5 +1,6 @@
 package quire.controller.health;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.health.NodeCapacity.Cause;
@@ -30,6 +32,9 @@ public final class CapacityTable {
     /** A load that fills the cluster for longer is its usual one, and excuses no node's fault. */
     private static final double LONGEST_SURGE_SECONDS = 60;
 
+    /** In shares. A node with less and no queue, as one that is new or was slow, has room even in a full cluster. */
+    private static final double UNDERUSED = 0.75;
+
     private final Readings readings;
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
     private final Map<Integer, Member> members = new HashMap<>();
@@ -39,6 +44,9 @@ public final class CapacityTable {
 
     /** Those that were late with their own commits in the last second. */
     private final Set<Integer> lateLeaders = new HashSet<>();
+
+    /** Those that are full with the rest of the cluster. */
+    private final Set<Integer> full = new HashSet<>();
 
     private IntToDoubleFunction carried = _ -> Double.NaN;
     private List<JournalRow> swamped = List.of();
@@ -64,9 +72,13 @@ public final class CapacityTable {
         return capacities.get(node) instanceof NodeCapacity capacity ? capacity.fraction() : 1;
     }
 
-    /** Whether the node has no room for more, and may be accepting less than it is offered. */
+    /** Whether the node is later than its peers, and may be accepting less than it is offered. */
     public boolean isLate(int node) {
         return capacities.get(node) instanceof NodeCapacity capacity && (capacity.isLate() || capacity.isSaturated());
+    }
+
+    public boolean hasRoom(int node) {
+        return !isLate(node) && !full.contains(node);
     }
 
     public boolean isSaturated(int node) {
@@ -78,18 +90,18 @@ public final class CapacityTable {
         return !lateLeaders.contains(node);
     }
 
-    /** Whether no node has room, so that moving load would only add work. */
+    /** Whether hardly a node has room, so that moving load would only add work. */
     public boolean isClusterFull() {
         return drainingSeconds > 0;
     }
 
     /** No node is on time then, though each keeps up with the others. */
     boolean isInSurge() {
-        return isClusterFull() && fullSeconds < LONGEST_SURGE_SECONDS;
+        return (isClusterFull() || queuedSeconds > 0) && fullSeconds < LONGEST_SURGE_SECONDS;
     }
 
     Strain strainOf(NodeInfo node) {
-        return capacityOf(node).strain(isClusterFull());
+        return capacityOf(node).strain(full.contains(node.id()));
     }
 
     void reset(NodeInfo node) {
@@ -126,6 +138,10 @@ public final class CapacityTable {
         queuedSeconds = hasLoad && readings.haveAllNodesQueues(topology) ? queuedSeconds + seconds : 0;
         drainingSeconds = queuedSeconds > FILLING_SECONDS - seconds / 2 ? DRAINING_SECONDS : drainingSeconds - seconds;
         fullSeconds = isClusterFull() ? fullSeconds + seconds : 0;
+        full.clear();
+        topology.nodes().keySet().stream()
+                .filter(id -> isClusterFull() && (readings.hasQueue(id) || !(carried.applyAsDouble(id) < UNDERUSED)))
+                .forEach(full::add);
         if (isClusterFull() != wasFull) {
             LOG.info(wasFull ? "The nodes have room again" : "All nodes are full, so no load is moved between them");
         }
@@ -143,18 +159,18 @@ public final class CapacityTable {
         if (node.isRunning() && condition.isSlowReplica()) {
             capacity.noteFault(condition.phrase());
         }
-        if (!node.mayLead() || condition.isSlowReplica() || isClusterFull()) {
+        if (!node.mayLead() || condition.isSlowReplica() || full.contains(id)) {
             caughtUp.remove(id);
             capacity.suspend();
             return;
         }
-        double ratio = latenessOf(node, held, lateFollowers);
+        double[] ratios = latenessOf(node, held, lateFollowers);
         // Cold code, and work that it does for another node or to become a replica, will pass by themselves.
-        if (ratio > NodeCapacity.LATE && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
+        if (Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE) && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
             caughtUp.remove(id);
             capacity.suspend();
         } else {
-            capacity.observe(ratio, seconds, carried.applyAsDouble(id), causeOfLateness(id, history));
+            capacity.observe(ratios, seconds, carried.applyAsDouble(id), causeOfLateness(id, history));
         }
     }
 
@@ -175,15 +191,15 @@ public final class CapacityTable {
         return capacities.get(node) instanceof NodeCapacity capacity && !capacity.isOnTime();
     }
 
-    /** The worse of its delays as a follower and as a leader, as a multiple of its peers'. NaN if neither was measured. */
-    private double latenessOf(NodeInfo node, List<JournalRow> held, Set<Integer> lateFollowers) {
+    /** Its delays as a follower and as a leader, as multiples of its peers', as far as they were measured. */
+    private double[] latenessOf(NodeInfo node, List<JournalRow> held, Set<Integer> lateFollowers) {
         int id = node.id();
         if (held.stream()
                 .noneMatch(row ->
                         row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member()))) {
             caughtUp.add(id);
         } else if (caughtUp.contains(id)) {
-            return NodeCapacity.LATEST;
+            return new double[] {NodeCapacity.LATEST};
         }
         boolean waitsForFollower = held.stream()
                 .filter(row -> row.leader() == id)
@@ -193,7 +209,7 @@ public final class CapacityTable {
         // A very hot partition's commits wait for their pace, on any node.
         boolean isSwamped = swamped.stream().anyMatch(row -> row.replicas().contains(id));
         double asLeader = waitsForFollower || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
-        return Double.isNaN(asFollower) || asLeader > asFollower ? asLeader : asFollower;
+        return DoubleStream.of(asFollower, asLeader).filter(ratio -> !Double.isNaN(ratio)).toArray();
     }
 
     private static boolean hasPassingWork(int id, List<JournalRow> held) {

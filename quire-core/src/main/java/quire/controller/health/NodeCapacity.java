@@ -1,5 +1,6 @@
 package quire.controller.health;
 
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.metadata.NodeHealth;
@@ -76,11 +77,11 @@ final class NodeCapacity {
     /**
      * Takes in a second in which the node did its own work, and could be compared with others.
      *
-     * @param ratio of its delay to its peers', or NaN if it had nothing to do, which counts as good news
+     * @param ratios of its delays to its peers'. There are none if it had nothing to do, which counts as good news
      * @param carried its load in shares, or NaN if the cluster has too little to speak of shares
      */
-    void observe(double ratio, double seconds, double carried, Cause cause) {
-        double latest = Double.isNaN(ratio) ? 1 : Math.min(ratio, LATEST);
+    void observe(double[] ratios, double seconds, double carried, Cause cause) {
+        double latest = Math.min(Arrays.stream(ratios).max().orElse(1), LATEST);
         lateness += SMOOTHING * (latest - lateness);
         fullSeconds = percent == FULL ? fullSeconds + seconds : 0;
         if (isLate()) {
@@ -92,8 +93,9 @@ final class NodeCapacity {
             return;
         }
         lateSeconds -= Math.clamp(lateSeconds, -seconds, 2 * seconds);
-        // The nearer it is to being late, the slower the trial.
-        double credit = Math.clamp((ON_TIME - latest) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
+        // The nearer it is to being late, the slower the trial. The worse of two noisy ratios would make every node look near.
+        double mean = Arrays.stream(ratios).average().orElse(1);
+        double credit = Math.clamp((ON_TIME - mean) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
         onTimeSeconds += credit * seconds * (isOnTrial && carried < fraction() - LEAD ? UNTRIED_SECOND : 1);
         onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds);
         isSaturated &= !isOnTime() && lateSeconds != 0;

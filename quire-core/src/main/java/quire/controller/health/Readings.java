@@ -44,8 +44,8 @@ final class Readings {
     /** Added to both sides of a ratio, so that delays too short for clients to mind count for little. */
     private static final double NEGLIGIBLE_MICROS = 8_000;
 
-    /** A follower that takes this much longer than its best has a queue. A quiet write waits in several, and has 50 ms for all. */
-    private static final double QUEUE_MICROS = 25_000;
+    /** A follower that takes this much longer than its best has a queue which alone uses up a quiet write's time. */
+    private static final double QUEUE_MICROS = 50_000;
 
     /** A node that is short of CPU waits for it to hear a question, and again to answer. That is load, and no illness. */
     private static final double CPU_WAITS_PER_ANSWER = 2;
@@ -128,6 +128,10 @@ final class Readings {
     /** Even the quickest quarter of the nodes. Each counts by the leader that it answers soonest, since one slow leader delays all its followers. */
     boolean haveAllNodesQueues(Topology topology) {
         return quantile(others(acknowledgementsByLeader, JournalRow.NOBODY, topology).mapToDouble(Readings::soonestMicros), 0.25) > QUEUE_MICROS;
+    }
+
+    boolean hasQueue(int id) {
+        return soonestMicros(acknowledgementsByLeader.getOrDefault(id, Map.of())) > QUEUE_MICROS;
     }
 
     private static double soonestMicros(Map<Integer, Delay> byLeader) {

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.controller.policy.LoadReports.Located;
 import quire.model.Piece;
@@ -19,7 +18,7 @@ final class HotPartitionPlanner {
     private static final double TOLERATED = 1.08;
 
     /** A node that leads, or holds, less than this may take from any that has more than its share. */
-    private static final double IDLE = 0.75;
+    private static final double IDLE = 0.85;
 
     /** For which a move must have been worth making. One that is worth it many times over needn't wait as long. */
     private static final int PATIENCE_SECONDS = 8;
@@ -41,9 +40,12 @@ final class HotPartitionPlanner {
     /** The rest of a partition's pieces are kept for moves that it can't do without. */
     private static final int MOST_PIECES_TO_BALANCE = 28;
 
+    /** A saturated node may use most of those. */
     private static final int MOST_PIECES_TO_SHED = 48;
 
+    /** Journals that are tried for one partition, where the coolest may not do. */
     private static final int MOST_TRIED = 24;
+
     private static final int MOST_MOVES_PER_SECOND = 64;
 
     record Choice(Located partition, int to) {}
@@ -52,6 +54,7 @@ final class HotPartitionPlanner {
     private record Candidate(int seconds, long cost) {}
 
     private Map<Long, Candidate> candidates = Map.of();
+    private boolean isCalm;
 
     /** Places the partitions that are in quiet journals, or can go where there is less trouble, and records that in {@code loads}. */
     static List<Choice> evacuate(List<Located> hot, HotTargets targets, NodeLoads loads, Topology topology) {
@@ -71,7 +74,7 @@ final class HotPartitionPlanner {
             // Two copies will do until the slow replica is back, and are better than filling a node that is late itself.
             if (from.kind() == JournalKind.HOT
                     && targets.troubleOf(from) == HotTargets.SLOW_REPLICA
-                    && loads.burdensLateNode(from, to)) {
+                    && loads.overloadsReceiver(from, to)) {
                 loads.add(from.id(), one.cost());
             } else {
                 loads.add(to.id(), one.cost());
@@ -90,14 +93,15 @@ final class HotPartitionPlanner {
     /**
      * Called once a second.
      *
-     * @param mayRelieve the journals whose loads can be believed just now
+     * @param calm whether loads can be believed. After a failure they can't, and only lost or regained capacity justifies a move.
      */
     List<Choice> rebalance(
             List<Located> hot,
             HotTargets targets,
             NodeLoads loads,
             Topology topology,
-            Predicate<JournalRow> mayRelieve) {
+            boolean calm) {
+        isCalm = calm;
         Map<Long, Candidate> before = candidates;
         candidates = new HashMap<>();
         if (targets.anywhere().isEmpty()) {
@@ -110,7 +114,7 @@ final class HotPartitionPlanner {
         List<Located> movable = new ArrayList<>();
         for (Located one : hot) {
             JournalRow from = topology.journal(one.journal());
-            double worth = mayMove(one, from, loads) && mayRelieve.test(from)
+            double worth = mayMove(one, from, loads)
                     ? worth(one, from, targetFor(one, from, targets, coolest, underused, loads), loads)
                     : 0;
             if (worth > 1) {
@@ -143,7 +147,7 @@ final class HotPartitionPlanner {
                 && one.partition().pieces() < (loads.hasSaturatedNode(from) ? MOST_PIECES_TO_SHED : MOST_PIECES_TO_BALANCE);
     }
 
-    private static @Nullable Choice best(
+    private @Nullable Choice best(
             List<Located> movable, HotTargets targets, List<JournalRow> underused, NodeLoads loads, Topology topology) {
         List<JournalRow> coolest = coolestFew(targets.anywhere(), loads);
         Choice best = null;
@@ -164,7 +168,7 @@ final class HotPartitionPlanner {
      * The neighbours of a node that has been emptied are left with few journals to follow. Those are seldom the coolest, since
      * their leaders have enough, but such a leader's own partitions can go there and spare its other followers.
      */
-    private static JournalRow targetFor(
+    private JournalRow targetFor(
             Located one,
             JournalRow from,
             HotTargets targets,
@@ -191,10 +195,13 @@ final class HotPartitionPlanner {
     }
 
     /** The relief that a move would bring, as a multiple of the least that would justify it. */
-    private static double worth(Located one, JournalRow from, JournalRow to, NodeLoads loads) {
+    private double worth(Located one, JournalRow from, JournalRow to, NodeLoads loads) {
+        if (!isCalm && !loads.hasWeakNode(from) && !loads.hasWeakNode(to)) {
+            return 0;
+        }
         double peak = loads.peak(from);
         if (peak <= (loads.led(to.preferredLeader()) < IDLE ? 1 : TOLERATED)
-|| loads.peakOfReceivers(from, to, one.cost()) > peak || loads.burdensLateNode(from, to)) {
+|| loads.peakOfReceivers(from, to, one.cost()) > peak || loads.overloadsReceiver(from, to)) {
             return 0;
         }
         loads.add(from.id(), -one.cost());

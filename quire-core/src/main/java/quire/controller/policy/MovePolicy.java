@@ -133,19 +133,13 @@ public final class MovePolicy implements BalancingPolicy {
         evacuate(targets, topology);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
-        List<Choice> choices = planner.rebalance(hot, targets, loads, topology, row -> mayRelieve(row, calm));
+        List<Choice> choices = planner.rebalance(hot, targets, loads, topology, calm);
         request(choices, "to relieve a node");
         sendHome(topology);
     }
 
     private boolean isHeldBack(JournalRow row) {
         return row.replicas().stream().anyMatch(capacities::isLate);
-    }
-
-    /** After a failure, loads mislead for a while. Only what a node's lost capacity calls for doesn't wait that out. */
-    private boolean mayRelieve(JournalRow row, boolean calm) {
-        return !capacities.isClusterFull()
-                && (calm || row.replicas().stream().anyMatch(node -> capacities.capacity(node) < 1));
     }
 
     @Override
@@ -244,7 +238,7 @@ public final class MovePolicy implements BalancingPolicy {
         }
         boolean hasSlowReplica =
                 row.replicas().stream().anyMatch(id -> topology.conditionOf(id).isSlowReplica());
-        return hasSlowReplica && !capacities.isClusterFull() ? HotTargets.SLOW_REPLICA : 0;
+        return hasSlowReplica ? HotTargets.SLOW_REPLICA : 0;
     }
 
     private void rehome(Topology topology) {

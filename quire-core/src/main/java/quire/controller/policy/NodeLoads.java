@@ -102,12 +102,12 @@ final class NodeLoads {
         return burden(row, cost) + shareOf(journals[row.id()]);
     }
 
-    /** Whether a move would give more work to a node that is late already. */
-    boolean burdensLateNode(JournalRow from, JournalRow to) {
+    /** Whether a move would give more work to a node that has no room for it. */
+    boolean overloadsReceiver(JournalRow from, JournalRow to) {
         for (int node : to.replicas()) {
             boolean gains = !from.replicas().contains(node)
                     || (node == to.preferredLeader() && node != from.preferredLeader());
-            if (gains && capacities.isLate(node)) {
+            if (gains && !capacities.hasRoom(node)) {
                 return true;
             }
         }
@@ -125,9 +125,9 @@ final class NodeLoads {
         return peak;
     }
 
-    /** Whether any node has less than its full capacity. */
+    /** Whether some nodes can take less than others, so that the coolest journal may not do. */
     boolean isUneven() {
-        return meanCapacity < 1;
+        return meanCapacity < 1 || capacities.isClusterFull();
     }
 
     boolean hasWeakNode(JournalRow row) {

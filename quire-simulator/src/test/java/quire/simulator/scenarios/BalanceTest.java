@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.NodeHealth;
 import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Strain;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -106,6 +110,40 @@ class BalanceTest {
         cluster.runFor(ofSeconds(40));
 
         assertThat(last.journalsLed()).isZero();
+    }
+
+    @Test
+    void aNodeThatWasSlowGetsItsCapacityBackByItself() {
+        slowDownAndHeal();
+
+        cluster.runUntil(() -> rowOfLast().health() == NodeHealth.HEALTHY, ofSeconds(20));
+
+        assertThat(rowOfLast().strain().capacityPercent()).isEqualTo(100);
+    }
+
+    @Test
+    void anOperatorCanGiveANodeItsCapacityBackAtOnce() {
+        slowDownAndHeal();
+
+        assertThat(cluster.administer(new AdminCommand.ResetCapacity(last.id())).isOk()).isTrue();
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(rowOfLast().strain()).isEqualTo(Strain.NONE);
+        assertThat(cluster.administer(new AdminCommand.ResetCapacity(99)).message()).isEqualTo("there is no node 99");
+    }
+
+    private void slowDownAndHeal() {
+        Skew.quiet(cluster, onePerJournal());
+        last.slowDisk(ofMillis(60));
+        cluster.runUntil(() -> rowOfLast().health() == NodeHealth.FAULTY, ofSeconds(70));
+        assertThat(cluster.administer(new AdminCommand.ResetCapacity(last.id())).message()).contains("is demoted");
+        cluster.heal();
+        cluster.runUntil(() -> rowOfLast().health() == NodeHealth.LIMITED, ofSeconds(20));
+        assertThat(rowOfLast().strain().capacityPercent()).isLessThanOrEqualTo(50);
+    }
+
+    private NodeInfo rowOfLast() {
+        return Objects.requireNonNull(cluster.topology().node(last.id()));
     }
 
     @Test
