@@ -191,7 +191,19 @@ class StaleNodeTest {
     private ClusterReport.Node here(int id) {
         String address = "127.0.0.1:" + (node.getAddress().getPort() - 3);
         return new ClusterReport.Node(
-                id, address, "", NodeState.READY, NodeHealth.HEALTHY, NodeCondition.HEALTHY, 100, Duty.NORMAL, true, 0, 0, 0, null);
+                id,
+                address,
+                "",
+                NodeState.READY,
+                NodeHealth.HEALTHY,
+                NodeCondition.HEALTHY,
+                100,
+                Duty.NORMAL,
+                true,
+                0,
+                0,
+                0,
+                null);
     }
 
     private int quire(String command) {
@@ -218,12 +230,36 @@ class StaleNodeTest {
 
     private static ClusterReport.Node seven(Duty duty, int holds) {
         return new ClusterReport.Node(
-                7, "127.0.0.1:1", "", NodeState.READY, NodeHealth.HEALTHY, NodeCondition.HEALTHY, 100, duty, false, 0, holds, holds, null);
+                7,
+                "127.0.0.1:1",
+                "",
+                NodeState.READY,
+                NodeHealth.HEALTHY,
+                NodeCondition.HEALTHY,
+                100,
+                duty,
+                false,
+                0,
+                holds,
+                holds,
+                null);
     }
 
     private static ClusterReport.Node drained(NodeState state, @Nullable NodeStatusReport own) {
         return new ClusterReport.Node(
-                7, "127.0.0.1:1", "", state, NodeHealth.HEALTHY, NodeCondition.HEALTHY, 100, Duty.DECOMMISSION, false, 0, 0, 0, own);
+                7,
+                "127.0.0.1:1",
+                "",
+                state,
+                NodeHealth.HEALTHY,
+                NodeCondition.HEALTHY,
+                100,
+                Duty.DECOMMISSION,
+                false,
+                0,
+                0,
+                0,
+                own);
     }
 
     private static ClusterReport report(boolean current, ClusterReport.Node... nodes) {

@@ -65,8 +65,9 @@ public final class HealthCommand implements Callable<Integer> {
         }
         for (ClusterReport.Node node : cluster.nodes()) {
             if (node.health() == NodeHealth.LIMITED) {
-                text.append("\n  - warning: node %d was slow, and has %d%% of its share of hot load. It gets the rest back while it keeps up"
-                        .formatted(node.id(), node.capacityPercent()));
+                text.append(
+                        "\n  - warning: node %d was slow, and has %d%% of its share of hot load. It gets the rest back while it keeps up"
+                                .formatted(node.id(), node.capacityPercent()));
             }
             if (node.report() instanceof NodeStatusReport report) {
                 report.warnings()

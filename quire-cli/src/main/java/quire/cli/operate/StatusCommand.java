@@ -46,7 +46,17 @@ public final class StatusCommand implements Runnable {
 
     private static Table nodes(ClusterReport cluster) {
         var table = new Table(
-                "NODE", "ADDRESS", "RACK", "STATE", "CONTROLLER", "LEADS", "IN-SYNC", "DATA", "FREE", "CAPACITY", "HEALTH");
+                "NODE",
+                "ADDRESS",
+                "RACK",
+                "STATE",
+                "CONTROLLER",
+                "LEADS",
+                "IN-SYNC",
+                "DATA",
+                "FREE",
+                "CAPACITY",
+                "HEALTH");
         for (ClusterReport.Node node : cluster.nodes()) {
             NodeStatusReport report = node.report();
             table.row(
@@ -60,7 +70,7 @@ public final class StatusCommand implements Runnable {
                     report == null ? "" : size(report.storage().usedBytes()),
                     report == null ? "" : size(report.storage().freeBytes()),
                     node.health() == null ? "" : node.capacityPercent() + "%",
-health(node));
+                    health(node));
         }
         return table;
     }

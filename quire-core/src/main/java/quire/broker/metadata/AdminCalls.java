@@ -69,7 +69,8 @@ public final class AdminCalls implements NodeService {
                     commands.size(), AdminResult.refused(Code.INVALID, reason.formatted(messenger.controller()))));
             return;
         }
-        if (commands.stream().anyMatch(AdminCommand.ResetCapacity.class::isInstance) && !cluster.versions().allows(3)) {
+        if (commands.stream().anyMatch(AdminCommand.ResetCapacity.class::isInstance)
+                && !cluster.versions().allows(3)) {
             String reason = "this command needs cluster version 3; see `quire upgrade status`";
             done.accept(Collections.nCopies(commands.size(), AdminResult.refused(Code.INVALID, reason)));
             return;

@@ -166,7 +166,8 @@ public final class CapacityTable {
         }
         double[] ratios = latenessOf(node, held, lateFollowers);
         // Cold code, and work that it does for another node or to become a replica, will pass by themselves.
-        if (Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE) && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
+        if (Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE)
+                && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
             caughtUp.remove(id);
             capacity.suspend();
         } else {
@@ -209,7 +210,9 @@ public final class CapacityTable {
         // A very hot partition's commits wait for their pace, on any node.
         boolean isSwamped = swamped.stream().anyMatch(row -> row.replicas().contains(id));
         double asLeader = waitsForFollower || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
-        return DoubleStream.of(asFollower, asLeader).filter(ratio -> !Double.isNaN(ratio)).toArray();
+        return DoubleStream.of(asFollower, asLeader)
+                .filter(ratio -> !Double.isNaN(ratio))
+                .toArray();
     }
 
     private static boolean hasPassingWork(int id, List<JournalRow> held) {

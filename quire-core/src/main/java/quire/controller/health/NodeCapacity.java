@@ -93,7 +93,8 @@ final class NodeCapacity {
             return;
         }
         lateSeconds -= Math.clamp(lateSeconds, -seconds, 2 * seconds);
-        // The nearer it is to being late, the slower the trial. The worse of two noisy ratios would make every node look near.
+        // The nearer it is to being late, the slower the trial. The worse of two noisy ratios would make every node
+        // look near.
         double mean = Arrays.stream(ratios).average().orElse(1);
         double credit = Math.clamp((ON_TIME - mean) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
         onTimeSeconds += credit * seconds * (isOnTrial && carried < fraction() - LEAD ? UNTRIED_SECOND : 1);
@@ -112,7 +113,9 @@ final class NodeCapacity {
         // What it sheds takes some seconds to show in its delays.
         lateSeconds = -LASTING_SECONDS / 2;
         if (cause != Cause.ONE_PARTITION) {
-            lower((int) (HALF * (cause == Cause.MORE_LOAD ? carried : Math.min(1, carried))), "is later than its peers");
+            lower(
+                    (int) (HALF * (cause == Cause.MORE_LOAD ? carried : Math.min(1, carried))),
+                    "is later than its peers");
         }
     }
 

@@ -71,7 +71,9 @@ final class Readings {
         disks.computeIfAbsent(node, _ -> new DiskActivity(nowNanos)).note(vitals, nowNanos);
         for (Delay delay : report.delays()) {
             acknowledgements.merge(delay.node(), delay, Delay::plus);
-            acknowledgementsByLeader.computeIfAbsent(delay.node(), _ -> new HashMap<>()).merge(node, delay, Delay::plus);
+            acknowledgementsByLeader
+                    .computeIfAbsent(delay.node(), _ -> new HashMap<>())
+                    .merge(node, delay, Delay::plus);
         }
         commits.merge(node, report.commits(), Commits::plus);
         for (Echoes some : vitals.echoes()) {
@@ -127,7 +129,11 @@ final class Readings {
 
     /** Even the quickest quarter of the nodes. Each counts by the leader that it answers soonest, since one slow leader delays all its followers. */
     boolean haveAllNodesQueues(Topology topology) {
-        return quantile(others(acknowledgementsByLeader, JournalRow.NOBODY, topology).mapToDouble(Readings::soonestMicros), 0.25) > QUEUE_MICROS;
+        return quantile(
+                        others(acknowledgementsByLeader, JournalRow.NOBODY, topology)
+                                .mapToDouble(Readings::soonestMicros),
+                        0.25)
+                > QUEUE_MICROS;
     }
 
     boolean hasQueue(int id) {
@@ -135,7 +141,10 @@ final class Readings {
     }
 
     private static double soonestMicros(Map<Integer, Delay> byLeader) {
-        return byLeader.values().stream().mapToDouble(delay -> (double) delay.micros() / delay.entries()).min().orElse(0);
+        return byLeader.values().stream()
+                .mapToDouble(delay -> (double) delay.micros() / delay.entries())
+                .min()
+                .orElse(0);
     }
 
     boolean isWarmingUp(int id) {

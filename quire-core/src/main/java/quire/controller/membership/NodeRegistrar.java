@@ -129,7 +129,7 @@ public final class NodeRegistrar {
                 known == null ? List.of() : known.twins(),
                 hello.maxProducers(),
                 NodeCondition.HEALTHY,
-known == null ? Strain.NONE : known.strain()));
+                known == null ? Strain.NONE : known.strain()));
         detector.putOnProbation(member.node());
         if (known != null) {
             detector.started(member);

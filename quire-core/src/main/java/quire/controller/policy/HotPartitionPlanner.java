@@ -71,7 +71,8 @@ final class HotPartitionPlanner {
         for (Located one : leaving) {
             JournalRow from = topology.journal(one.journal());
             JournalRow to = coolest(targets.openTo(one, from), one.cost(), loads);
-            // Two copies will do until the slow replica is back, and are better than filling a node that is late itself.
+            // Two copies will do until the slow replica is back, and are better than filling a node that is late
+            // itself.
             if (from.kind() == JournalKind.HOT
                     && targets.troubleOf(from) == HotTargets.SLOW_REPLICA
                     && loads.overloadsReceiver(from, to)) {
@@ -95,12 +96,7 @@ final class HotPartitionPlanner {
      *
      * @param calm whether loads can be believed. After a failure they can't, and only lost or regained capacity justifies a move.
      */
-    List<Choice> rebalance(
-            List<Located> hot,
-            HotTargets targets,
-            NodeLoads loads,
-            Topology topology,
-            boolean calm) {
+    List<Choice> rebalance(List<Located> hot, HotTargets targets, NodeLoads loads, Topology topology, boolean calm) {
         isCalm = calm;
         Map<Long, Candidate> before = candidates;
         candidates = new HashMap<>();
@@ -144,7 +140,8 @@ final class HotPartitionPlanner {
     private static boolean mayMove(Located one, JournalRow from, NodeLoads loads) {
         return from.kind() == JournalKind.HOT
                 && one.rested()
-                && one.partition().pieces() < (loads.hasSaturatedNode(from) ? MOST_PIECES_TO_SHED : MOST_PIECES_TO_BALANCE);
+                && one.partition().pieces()
+                        < (loads.hasSaturatedNode(from) ? MOST_PIECES_TO_SHED : MOST_PIECES_TO_BALANCE);
     }
 
     private @Nullable Choice best(
@@ -201,7 +198,8 @@ final class HotPartitionPlanner {
         }
         double peak = loads.peak(from);
         if (peak <= (loads.led(to.preferredLeader()) < IDLE ? 1 : TOLERATED)
-|| loads.peakOfReceivers(from, to, one.cost()) > peak || loads.overloadsReceiver(from, to)) {
+                || loads.peakOfReceivers(from, to, one.cost()) > peak
+                || loads.overloadsReceiver(from, to)) {
             return 0;
         }
         loads.add(from.id(), -one.cost());
@@ -209,7 +207,10 @@ final class HotPartitionPlanner {
         double relief = loads.burden(from, one.cost()) - loads.burden(to, one.cost());
         if (share >= LARGE && !loads.hasWeakNode(from)) {
             relief = Math.min(
-                    relief, NodeLoads.SENDS * (loads.ledWith(from.preferredLeader(), one.cost() / 2.0) - loads.ledWith(to.preferredLeader(), one.cost() / 2.0)));
+                    relief,
+                    NodeLoads.SENDS
+                            * (loads.ledWith(from.preferredLeader(), one.cost() / 2.0)
+                                    - loads.ledWith(to.preferredLeader(), one.cost() / 2.0)));
         }
         loads.add(from.id(), one.cost());
         // Errors of measurement grow with the partitions, and would otherwise pass a large one round.
@@ -220,7 +221,10 @@ final class HotPartitionPlanner {
     /** The coolest first. */
     private static List<JournalRow> coolestFew(List<JournalRow> targets, NodeLoads loads) {
         return loads.isUneven()
-                ? targets.stream().sorted(Comparator.comparingDouble(row -> loads.rank(row, 0))).limit(MOST_TRIED).toList()
+                ? targets.stream()
+                        .sorted(Comparator.comparingDouble(row -> loads.rank(row, 0)))
+                        .limit(MOST_TRIED)
+                        .toList()
                 : List.of(coolest(targets, 0, loads));
     }
 

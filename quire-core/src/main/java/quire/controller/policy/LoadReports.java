@@ -105,7 +105,12 @@ final class LoadReports {
                 if (!awaited && currentRoute(partition.partitionId(), partition.piece()) != null) {
                     measured.add(partition.partitionId());
                     located.add(new Located(
-                            partition, demand.of(partition, load.journal()), load.journal(), false, move == null, isPinned.test(partition.partitionId())));
+                            partition,
+                            demand.of(partition, load.journal()),
+                            load.journal(),
+                            false,
+                            move == null,
+                            isPinned.test(partition.partitionId())));
                 }
             }
         }

@@ -199,13 +199,14 @@ public final class MovePolicy implements BalancingPolicy {
         }
         for (JournalKind kind : JournalKind.values()) {
             new PreferredLeaderBalancer(
-                    pending,
-                    kind,
-                    this::isPinned,
-                    mover.stays()::hasJournal,
-                    id -> pending.topology().node(id) instanceof NodeInfo node
-                            && detector.isTrusted(node)
-                            && !capacities.isSaturated(id)).evenOut(mayMovePinned);
+                            pending,
+                            kind,
+                            this::isPinned,
+                            mover.stays()::hasJournal,
+                            id -> pending.topology().node(id) instanceof NodeInfo node
+                                    && detector.isTrusted(node)
+                                    && !capacities.isSaturated(id))
+                    .evenOut(mayMovePinned);
         }
     }
 
@@ -278,7 +279,8 @@ public final class MovePolicy implements BalancingPolicy {
     @Override
     public double ifLeading(JournalRow journal, int node, double led) {
         // A node that keeps up takes its part of the quiet journals, or their tenants would all log in to the others.
- double capacity = capacities.capacity(node);
- return (led + weightOf(journal)) / (journal.kind() == JournalKind.HOT || capacities.isLate(node) ? capacity : 1);
+        double capacity = capacities.capacity(node);
+        return (led + weightOf(journal))
+                / (journal.kind() == JournalKind.HOT || capacities.isLate(node) ? capacity : 1);
     }
 }

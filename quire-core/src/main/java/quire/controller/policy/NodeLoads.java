@@ -105,8 +105,8 @@ final class NodeLoads {
     /** Whether a move would give more work to a node that has no room for it. */
     boolean overloadsReceiver(JournalRow from, JournalRow to) {
         for (int node : to.replicas()) {
-            boolean gains = !from.replicas().contains(node)
-                    || (node == to.preferredLeader() && node != from.preferredLeader());
+            boolean gains =
+                    !from.replicas().contains(node) || (node == to.preferredLeader() && node != from.preferredLeader());
             if (gains && !capacities.hasRoom(node)) {
                 return true;
             }

@@ -110,7 +110,11 @@ final class PreferredLeaderBalancer {
     }
 
     private void give(JournalRow row, int to) {
-        LOG.info("Node {} is to lead journal {}, since node {} leads more than its share", to, row.id(), row.preferredLeader());
+        LOG.info(
+                "Node {} is to lead journal {}, since node {} leads more than its share",
+                to,
+                row.id(),
+                row.preferredLeader());
         counts.addTo(row.preferredLeader(), -1);
         counts.addTo(to, 1);
         pending.put(row.withPreferredLeader(to));

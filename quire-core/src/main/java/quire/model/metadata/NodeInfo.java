@@ -159,7 +159,7 @@ public record NodeInfo(
                 .structs(twins, Address::write)
                 .int32(maxProducers)
                 .constant(condition)
-.struct(strain, Strain::write);
+                .struct(strain, Strain::write);
     }
 
     public static NodeInfo read(ByteReader in) {
@@ -172,6 +172,6 @@ public record NodeInfo(
                 in.structs(Address::read),
                 in.int32(),
                 in.constant(NodeCondition.values()),
-in.struct(Strain::read));
+                in.struct(Strain::read));
     }
 }

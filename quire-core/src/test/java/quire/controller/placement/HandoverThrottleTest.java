@@ -66,7 +66,8 @@ class HandoverThrottleTest {
     private List<Integer> admittedEachSecond(int seconds, boolean isOnTime) {
         keepsUp = isOnTime;
         return IntStream.range(0, seconds)
-                .mapToObj(_ -> throttle.admit(Set.of(RETURNED), pending.topology()).get(RETURNED))
+                .mapToObj(_ ->
+                        throttle.admit(Set.of(RETURNED), pending.topology()).get(RETURNED))
                 .toList();
     }
 

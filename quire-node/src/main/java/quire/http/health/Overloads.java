@@ -16,8 +16,9 @@ final class Overloads {
     private Overloads() {}
 
     static List<String> among(List<Node> nodes) {
-        List<Node> workers =
-                nodes.stream().filter(node -> node.duty() == NodeInfo.Duty.NORMAL).toList();
+        List<Node> workers = nodes.stream()
+                .filter(node -> node.duty() == NodeInfo.Duty.NORMAL)
+                .toList();
         if (isFull(workers)) {
             return List.of("all nodes are full, so no load is moved; add nodes, or lower the busiest tenants' quotas");
         }
@@ -25,9 +26,19 @@ final class Overloads {
         workers.stream().collect(groupingBy(Node::rack, TreeMap::new, toList())).forEach((zone, members) -> {
             if (!zone.isEmpty() && isFull(members)) {
                 problems.add("zone %s is full: no node there has room for the load of %s; add a node to it"
-                        .formatted(zone, Phrases.of("node", members.stream().filter(Overloads::isLate).map(Node::id).toList())));
+                        .formatted(
+                                zone,
+                                Phrases.of(
+                                        "node",
+                                        members.stream()
+                                                .filter(Overloads::isLate)
+                                                .map(Node::id)
+                                                .toList())));
             } else {
-                members.stream().filter(Overloads::isLate).map(Overloads::describe).forEach(problems::add);
+                members.stream()
+                        .filter(Overloads::isLate)
+                        .map(Overloads::describe)
+                        .forEach(problems::add);
             }
         });
         return problems;

@@ -32,7 +32,6 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeHealth;
 import quire.model.metadata.NodeInfo;
-import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.quorum.QuorumStatus;
 import quire.security.SecurityFolder;

@@ -26,24 +26,45 @@ class OverloadsTest {
     void lateNodesAreNamedWhileTheirZonesHaveRoom() {
         assertThat(problems(SATURATED, HEALTHY, OVERLOADED, HEALTHY))
                 .satisfiesExactly(
-                        first -> assertThat(first).startsWith("node 0 is saturated").contains("40%"),
+                        first -> assertThat(first)
+                                .startsWith("node 0 is saturated")
+                                .contains("40%"),
                         second -> assertThat(second).startsWith("node 2 is overloaded"));
     }
 
     @Test
     void aZoneIsFullIfNoneOfItsNodesCanTakeWhatOneMustShed() {
-        assertThat(problems(OVERLOADED, SILENT, HEALTHY, HEALTHY)).singleElement().asString().startsWith("zone z0 is full");
+        assertThat(problems(OVERLOADED, SILENT, HEALTHY, HEALTHY))
+                .singleElement()
+                .asString()
+                .startsWith("zone z0 is full");
     }
 
     @Test
     void aFullClusterIsOneProblem() {
-        assertThat(problems(OVERLOADED, OVERLOADED, OVERLOADED, OVERLOADED)).singleElement().asString().startsWith("all nodes are full");
+        assertThat(problems(OVERLOADED, OVERLOADED, OVERLOADED, OVERLOADED))
+                .singleElement()
+                .asString()
+                .startsWith("all nodes are full");
     }
 
     /** Each zone has two nodes. */
     private static List<String> problems(NodeHealth... verdicts) {
         return Overloads.among(IntStream.range(0, verdicts.length)
-                .mapToObj(id -> new Node(id, "", "z" + id / 2, NodeState.READY, verdicts[id], NodeCondition.HEALTHY, 40, Duty.NORMAL, false, 0, 0, 0, null))
+                .mapToObj(id -> new Node(
+                        id,
+                        "",
+                        "z" + id / 2,
+                        NodeState.READY,
+                        verdicts[id],
+                        NodeCondition.HEALTHY,
+                        40,
+                        Duty.NORMAL,
+                        false,
+                        0,
+                        0,
+                        0,
+                        null))
                 .toList());
     }
 }

@@ -125,18 +125,21 @@ class BalanceTest {
     void anOperatorCanGiveANodeItsCapacityBackAtOnce() {
         slowDownAndHeal();
 
-        assertThat(cluster.administer(new AdminCommand.ResetCapacity(last.id())).isOk()).isTrue();
+        assertThat(cluster.administer(new AdminCommand.ResetCapacity(last.id())).isOk())
+                .isTrue();
         cluster.runFor(ofSeconds(1));
 
         assertThat(rowOfLast().strain()).isEqualTo(Strain.NONE);
-        assertThat(cluster.administer(new AdminCommand.ResetCapacity(99)).message()).isEqualTo("there is no node 99");
+        assertThat(cluster.administer(new AdminCommand.ResetCapacity(99)).message())
+                .isEqualTo("there is no node 99");
     }
 
     private void slowDownAndHeal() {
         Skew.quiet(cluster, onePerJournal());
         last.slowDisk(ofMillis(60));
         cluster.runUntil(() -> rowOfLast().health() == NodeHealth.FAULTY, ofSeconds(70));
-        assertThat(cluster.administer(new AdminCommand.ResetCapacity(last.id())).message()).contains("is demoted");
+        assertThat(cluster.administer(new AdminCommand.ResetCapacity(last.id())).message())
+                .contains("is demoted");
         cluster.heal();
         cluster.runUntil(() -> rowOfLast().health() == NodeHealth.LIMITED, ofSeconds(20));
         assertThat(rowOfLast().strain().capacityPercent()).isLessThanOrEqualTo(50);
