@@ -12,11 +12,12 @@ from pathlib import Path
 
 from failover.cluster import until
 
-from .nodes import ROOT, jdk_tool, pinned
+from .nodes import ROOT, is_listening, jdk_tool, pinned
 
 INSTALLED = ROOT / ".tools/minio"
 LOCAL_SECONDS = 5
 UPLOAD_SECONDS = 30
+S3_MILLIS = 30
 
 # Nodes read an object back when they upload it and when they evict it, and never again unless a consumer is that far behind.
 FORGET_SECONDS = 40
@@ -47,8 +48,11 @@ def forget_old_objects(folder, ended):
 
 
 @contextmanager
-def bucket(cluster, port, cores):
-    """Adds its settings to a cluster that hasn't started. It shows the nodes' certificate, at the first node's address."""
+def bucket(cluster, port, cores, millis=0, forgets=True):
+    """Adds its settings to a cluster that hasn't started. It shows the nodes' certificate, at the first node's address.
+
+    With `millis`, nodes reach it through `relay.py`, on the port before. It gives the server's process, and then the relay's.
+    """
     home, address, password = cluster.folder / "minio", f"{cluster.host(1)}:{port}", secrets.token_hex(16)
     (home / "data/quire").mkdir(parents=True)
     shutil.copy(cluster.security / "node.pem", home / "public.crt")
@@ -60,7 +64,7 @@ def bucket(cluster, port, cores):
     cluster.environment["AWS_EC2_METADATA_DISABLED"] = "true"
     cluster.environment["JAVA_OPTS"] += f" -Djavax.net.ssl.trustStore={home}/trust.p12 -Djavax.net.ssl.trustStorePassword=public"
     cluster.own_settings |= {
-        "bucket.endpoint": f"https://{address}",
+        "bucket.endpoint": f"https://{cluster.host(1)}:{port - bool(millis)}",
         "bucket.name": "quire",
         "bucket.prefix": "service",
         "bucket.region": "us-east-1",
@@ -81,13 +85,19 @@ def bucket(cluster, port, cores):
     }
     command = [*pinned(cores), program(), "server", "--quiet", "--address", address, "--certs-dir", home, home / "data"]
     with (cluster.folder / "minio.log").open("w") as log:
-        server = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+        processes = [subprocess.Popen(command, stdout=log, stderr=log, env=environment)]
     ended = threading.Event()
     try:
         until("MinIO", lambda: cluster.fetch(f"https://{address}/minio/health/cluster") is not None, seconds=60)
-        threading.Thread(target=forget_old_objects, args=(home / "data/quire", ended), daemon=True).start()
-        yield [server.pid]
+        if millis:
+            relay = [sys.executable, "-I", Path(__file__).with_name("relay.py"), cluster.host(1), port - 1, port, millis]
+            processes.append(subprocess.Popen([*pinned(cores), *map(str, relay)]))
+            until("the relay", lambda: is_listening(cluster.host(1), port - 1))
+        if forgets:
+            threading.Thread(target=forget_old_objects, args=(home / "data/quire", ended), daemon=True).start()
+        yield [process.pid for process in processes]
     finally:
         ended.set()
-        server.kill()
-        server.wait()
+        for process in processes:
+            process.kill()
+            process.wait()

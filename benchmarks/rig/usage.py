@@ -14,7 +14,7 @@ THREAD_GROUPS = {
     "front": "kafka|client",
     "groups": "quire-groups|.group",
     # Calls to the bucket are nearly all that a loaded node's virtual threads do.
-    "bucket": "tier-|sdk-|ForkJoinPool-",
+    "bucket": "tier-|bucket-|sdk-|ForkJoinPool-",
     "jit": "C[12] Compiler",
     "gc": "GC Thread|G1 |ZWorker|ZDriver|ZDirector|Shenandoah|VM Thread",
 }

@@ -1,5 +1,9 @@
 package quire.bucket;
 
+import java.util.stream.Collectors;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,10 +18,6 @@ import quire.feature.tiering.bucket.Failures;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * One erasure of some keys, also from a store that keeps versions, or has no DeleteObjects. It blocks, and knows of the bucket only what
@@ -29,27 +29,28 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Deletions {
     private static final int CALLS_AT_ONCE = 16;
 
-    private record Target(String key, @Nullable String versionId) {
+    /** @param versionId empty for the key itself */
+    private record Target(String key, String versionId) {
         String action() {
-            return (versionId == null ? "delete " : "delete a version of ") + key;
+            return (versionId.isEmpty() ? "delete " : "delete a version of ") + key;
         }
     }
 
     private record Outcome(
             String key, boolean isMarker, @Nullable BucketException refusal) {}
 
-    private final S3Client client;
+    private final S3Endpoint endpoint;
     private final BucketAddress address;
     private final SequencedMap<String, BucketException> refusals = new LinkedHashMap<>();
 
-    S3Deletions(S3Client client, BucketAddress address) {
-        this.client = client;
+    S3Deletions(S3Endpoint endpoint, BucketAddress address) {
+        this.endpoint = endpoint;
         this.address = address;
     }
 
     void erase(List<String> keys) {
         Set<String> marked =
-                delete(keys.stream().map(key -> new Target(key, null)).toList());
+                delete(keys.stream().map(key -> new Target(key, "")).toList());
         List<Version> versions = versionsOf(keys, marked);
         deleteVersions(versions, version -> !version.isMarker());
         // Last, or an object of which a version is refused would come back.
@@ -63,7 +64,7 @@ final class S3Deletions {
     /** It asks even if no key is marked, since a store can keep versions without markers. */
     private List<Version> versionsOf(List<String> keys, Set<String> marked) {
         try {
-            List<Version> versions = new S3Versions(client, address).of(keys, !marked.isEmpty());
+            List<Version> versions = new S3Versions(endpoint, address).of(keys, !marked.isEmpty());
             Set<String> unlisted = new HashSet<>(marked);
             versions.forEach(version -> unlisted.remove(version.key()));
             unlisted.forEach(key -> refusals.putIfAbsent(
@@ -74,7 +75,7 @@ final class S3Deletions {
                             "erase " + key,
                             "it has versions that the server doesn't list")));
             return versions;
-        } catch (S3Exception e) {
+        } catch (S3Refusal e) {
             marked.forEach(key -> refusals.putIfAbsent(key, S3Errors.of(address, "list the versions of " + key, e)));
             return List.of();
         }
@@ -89,7 +90,7 @@ final class S3Deletions {
                 targets.stream().gather(Gatherers.windowFixed(Bucket.MAX_KEYS)).toList()) {
             try {
                 var _ = delete(some);
-            } catch (S3Exception e) {
+            } catch (S3Refusal e) {
                 some.forEach(target -> refusals.putIfAbsent(target.key, S3Errors.of(address, target.action(), e)));
             }
         }
@@ -100,7 +101,7 @@ final class S3Deletions {
         List<Outcome> outcomes;
         try {
             outcomes = deleteTogether(targets);
-        } catch (S3Exception e) {
+        } catch (S3Refusal e) {
             if (!S3Errors.isUnknownCall(e)) {
                 throw e;
             }
@@ -120,37 +121,39 @@ final class S3Deletions {
     }
 
     private List<Outcome> deleteTogether(List<Target> targets) {
-        List<ObjectIdentifier> objects = targets.stream()
-                .map(target -> ObjectIdentifier.builder()
-                        .key(address.prefix() + target.key)
-                        .versionId(target.versionId)
-                        .build())
-                .toList();
-        DeleteObjectsResponse response =
-                client.deleteObjects(request -> request.bucket(address.name()).delete(all -> all.objects(objects)));
+        List<ByteBuffer> body = List.of(StandardCharsets.UTF_8.encode(targets.stream()
+                .map(target -> "<Object>" + XmlElement.write("Key", address.prefix() + target.key)
+                        + (target.versionId.isEmpty() ? "" : XmlElement.write("VersionId", target.versionId))
+                        + "</Object>")
+                .collect(Collectors.joining(
+                        "", "<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">", "</Delete>"))));
+        XmlElement response = endpoint.ask(
+                endpoint.request(SdkHttpMethod.POST, "")
+                        .putRawQueryParameter("delete", "")
+                        .putHeader("Content-Type", "application/xml")
+                        .putHeader("Content-MD5", CheckedPuts.md5(body)),
+                body);
         return Stream.concat(
-                        response.deleted().stream()
+                        response.children("Deleted")
                                 .map(each -> new Outcome(
-                                        address.withoutPrefix(each.key()),
-                                        Boolean.TRUE.equals(each.deleteMarker()),
-                                        null)),
-                        response.errors().stream().map(error -> {
-                            var target = new Target(address.withoutPrefix(error.key()), error.versionId());
+                                        address.withoutPrefix(each.text("Key")), each.isTrue("DeleteMarker"), null)),
+                        response.children("Error").map(error -> {
+                            var target = new Target(address.withoutPrefix(error.text("Key")), error.text("VersionId"));
                             return new Outcome(
-                                    target.key,
-                                    false,
-                                    S3Errors.of(address, target.action(), 0, error.code(), error.message()));
+                                    target.key, false, S3Errors.of(address, target.action(), S3Refusal.of(0, error)));
                         }))
                 .toList();
     }
 
     private Outcome deleteAlone(Target target) {
+        var request = endpoint.request(SdkHttpMethod.DELETE, address.prefix() + target.key);
+        if (!target.versionId.isEmpty()) {
+            request.putRawQueryParameter("versionId", target.versionId);
+        }
         try {
-            var response = client.deleteObject(request -> request.bucket(address.name())
-                    .key(address.prefix() + target.key)
-                    .versionId(target.versionId));
-            return new Outcome(target.key, Boolean.TRUE.equals(response.deleteMarker()), null);
-        } catch (S3Exception e) {
+            String isMarker = endpoint.send(request, List.of()).headers().get("x-amz-delete-marker");
+            return new Outcome(target.key, Boolean.parseBoolean(isMarker), null);
+        } catch (S3Refusal e) {
             return new Outcome(target.key, false, S3Errors.of(address, target.action(), e));
         }
     }

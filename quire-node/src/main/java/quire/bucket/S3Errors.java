@@ -5,7 +5,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Words a server's refusal so that it names what the operator must change. */
 final class S3Errors {
@@ -13,14 +12,13 @@ final class S3Errors {
 
     private S3Errors() {}
 
-    static boolean isUnknownCall(S3Exception refusal) {
-        return STATUSES_OF_AN_UNKNOWN_CALL.contains(refusal.statusCode());
+    static boolean isUnknownCall(S3Refusal refusal) {
+        return STATUSES_OF_AN_UNKNOWN_CALL.contains(refusal.status());
     }
 
     static BucketException of(BucketAddress address, String what, RuntimeException failure) {
-        if (failure instanceof S3Exception refusal && refusal.awsErrorDetails() != null) {
-            var details = refusal.awsErrorDetails();
-            return of(address, what, refusal.statusCode(), details.errorCode(), details.errorMessage());
+        if (failure instanceof S3Refusal refusal) {
+            return ofRefusal(address, what, refusal);
         }
         Throwable cause = failure;
         while (cause.getCause() != null) {
@@ -29,10 +27,9 @@ final class S3Errors {
         return failure(Reason.UNAVAILABLE, address, what, "no answer (" + cause + ")");
     }
 
-    static BucketException of(
-            BucketAddress address, String what, int status, @Nullable String code, @Nullable String message) {
-        String said = code == null ? " (HTTP " + status + ")" : " (" + code + ": " + message + ")";
-        return switch (Objects.toString(code, "")) {
+    private static BucketException ofRefusal(BucketAddress address, String what, S3Refusal refusal) {
+        String said = " (" + refusal.getMessage() + ")";
+        return switch (refusal.code()) {
             // Only the server's own word shows that an object is gone. A proxy's bare 404 doesn't.
             case "NoSuchKey", "NoSuchVersion" ->
                 failure(Reason.NO_SUCH_OBJECT, address, what, "there is no such object");
@@ -43,7 +40,7 @@ final class S3Errors {
             case "AccessDenied", "ExpiredToken", "InvalidToken" ->
                 failure(Reason.DENIED, address, what, "the login is refused" + said);
             default ->
-                switch (status) {
+                switch (refusal.status()) {
                     case 401, 403 -> failure(Reason.DENIED, address, what, "the login is refused" + said);
                     case 301, 302, 404, 405 ->
                         failure(

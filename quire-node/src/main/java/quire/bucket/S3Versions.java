@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import software.amazon.awssdk.http.SdkHttpMethod;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,27 +13,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.spi.Bucket;
 import quire.spi.Bucket.HiddenPage;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Lists the versions and delete markers under one prefix. Its calls block. */
-record S3Versions(S3Client client, BucketAddress address) {
+record S3Versions(S3Endpoint endpoint, BucketAddress address) {
     private static final int FORBIDDEN = 403;
 
     /** @param isCurrent whether it is the object that a GET of the key gives */
     record Version(String key, String id, boolean isMarker, boolean isCurrent) {}
 
     /** @param last the key that it has reached, which may have more versions on the next page */
-    private record Page(List<Version> versions, String last, ListObjectVersionsResponse response) {
+    private record Page(List<Version> versions, String last, XmlElement response) {
         boolean hasMore() {
-            return Boolean.TRUE.equals(response.isTruncated()) && !last.isEmpty();
+            return response.isTrue("IsTruncated") && !last.isEmpty();
         }
     }
 
     HiddenPage hidden(String startingWith, String after) {
         try {
-            Page page = page(startingWith, after.isEmpty() ? null : address.prefix() + after, null);
+            Page page = page(startingWith, after.isEmpty() ? "" : address.prefix() + after, "");
             Set<String> current = page.versions.stream()
                     .filter(Version::isCurrent)
                     .map(Version::key)
@@ -45,8 +43,8 @@ record S3Versions(S3Client client, BucketAddress address) {
                             .distinct()
                             .toList(),
                     page.hasMore() && page.last.compareTo(after) > 0 ? page.last : "");
-        } catch (S3Exception e) {
-            if (e.statusCode() == FORBIDDEN || S3Errors.isUnknownCall(e)) {
+        } catch (S3Refusal e) {
+            if (e.status() == FORBIDDEN || S3Errors.isUnknownCall(e)) {
                 return HiddenPage.NONE;
             }
             throw e;
@@ -76,7 +74,7 @@ record S3Versions(S3Client client, BucketAddress address) {
             }
             page = justBefore(next).compareTo(page.last) > 0
                     ? pageFrom(common, next)
-                    : page(common, page.response.nextKeyMarker(), page.response.nextVersionIdMarker());
+                    : page(common, page.response.text("NextKeyMarker"), page.response.text("NextVersionIdMarker"));
         }
     }
 
@@ -87,32 +85,39 @@ record S3Versions(S3Client client, BucketAddress address) {
 
     private Page pageFrom(String startingWith, String key) {
         return page(
-                startingWith, justBefore(key).equals(startingWith) ? null : address.prefix() + justBefore(key), null);
+                startingWith, justBefore(key).equals(startingWith) ? "" : address.prefix() + justBefore(key), "");
     }
 
-    private Page page(String startingWith, @Nullable String keyMarker, @Nullable String versionMarker) {
-        ListObjectVersionsResponse response = client.listObjectVersions(request -> request.bucket(address.name())
-                .prefix(address.prefix() + startingWith)
-                .keyMarker(keyMarker)
-                .versionIdMarker(versionMarker)
-                .maxKeys(Bucket.MAX_KEYS));
+    private Page page(String startingWith, String keyMarker, String versionMarker) {
+        var request = endpoint.request(SdkHttpMethod.GET, "")
+                .putRawQueryParameter("versions", "")
+                .putRawQueryParameter("prefix", address.prefix() + startingWith)
+                .putRawQueryParameter("max-keys", Integer.toString(Bucket.MAX_KEYS));
+        if (!keyMarker.isEmpty()) {
+            request.putRawQueryParameter("key-marker", keyMarker);
+        }
+        if (!versionMarker.isEmpty()) {
+            request.putRawQueryParameter("version-id-marker", versionMarker);
+        }
+        XmlElement response = endpoint.ask(request, List.of());
         List<Version> versions = Stream.concat(
-                        response.versions().stream()
-                                .map(each -> new Version(
-                                        address.withoutPrefix(each.key()),
-                                        each.versionId(),
-                                        false,
-                                        Boolean.TRUE.equals(each.isLatest()))),
-                        response.deleteMarkers().stream()
-                                .map(each ->
-                                        new Version(address.withoutPrefix(each.key()), each.versionId(), true, false)))
+                        response.children("Version").map(each -> versionOf(each, false)),
+                        response.children("DeleteMarker").map(each -> versionOf(each, true)))
                 .sorted(Comparator.comparing(Version::key))
                 .toList();
         if (!versions.isEmpty()) {
             return new Page(versions, versions.getLast().key, response);
         }
         // A server may give an empty page before the end.
-        String next = response.nextKeyMarker();
-        return new Page(versions, next == null || next.isEmpty() ? "" : address.withoutPrefix(next), response);
+        String next = response.text("NextKeyMarker");
+        return new Page(versions, next.isEmpty() ? "" : address.withoutPrefix(next), response);
+    }
+
+    private Version versionOf(XmlElement listed, boolean isMarker) {
+        return new Version(
+                address.withoutPrefix(listed.text("Key")),
+                listed.text("VersionId"),
+                isMarker,
+                !isMarker && listed.isTrue("IsLatest"));
     }
 }

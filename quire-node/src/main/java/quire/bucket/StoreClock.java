@@ -2,19 +2,13 @@ package quire.bucket;
 
 import java.time.format.DateTimeParseException;
 import java.util.function.LongSupplier;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.utils.DateUtils;
 
 /**
  * The object store's clock, which all nodes share. An answer's {@code Date} gives whole seconds, at some moment between the request
  * and the answer, so each narrows the range that the clock can be in. That is counted from elapsed time, so a step of this machine's
  * clock shows at once.
  */
-final class StoreClock implements ExecutionInterceptor {
-    private static final ExecutionAttribute<Long> SENT_MILLIS = new ExecutionAttribute<>("quire.sent");
+final class StoreClock {
     private static final long DATE_RESOLUTION_MILLIS = 1000;
     private static final long ROUNDING_MILLIS = 5;
 
@@ -31,23 +25,11 @@ final class StoreClock implements ExecutionInterceptor {
         this.wallMillis = wallMillis;
     }
 
-    @Override
-    public void beforeTransmission(Context.BeforeTransmission context, ExecutionAttributes call) {
-        call.putAttribute(SENT_MILLIS, elapsedMillis.getAsLong());
+    long elapsedMillis() {
+        return elapsedMillis.getAsLong();
     }
 
-    @Override
-    public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes call) {
-        try {
-            context.httpResponse()
-                    .firstMatchingHeader("Date")
-                    .map(DateUtils::parseRfc1123Date)
-                    .ifPresent(date -> onAnswer(call.getAttribute(SENT_MILLIS), date.toEpochMilli()));
-        } catch (DateTimeParseException _) {
-            // The answer is as good without it.
-        }
-    }
-
+    /** @param sentMillis what {@link #elapsedMillis} gave before the request was sent */
     synchronized void onAnswer(long sentMillis, long dateMillis) {
         long earliest = dateMillis - elapsedMillis.getAsLong();
         long latest = dateMillis + DATE_RESOLUTION_MILLIS - sentMillis;

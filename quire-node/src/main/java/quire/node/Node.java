@@ -92,7 +92,7 @@ public final class Node implements NodeView {
         DataFolder.upgrade(config);
         DataFolder.checkControllers(config);
         this.tls = config.securityFolder().isPresent()
-                ? Tls.watch(config.securityFolder().get(), config.address().host(), tlsLibrary())
+                ? Tls.watch(config.securityFolder().get(), config.address().host(), config.tlsLibrary())
                 : null;
         if (tls != null) {
             LOG.info("TLS is by {}", tls.folder().describeLibrary());
@@ -161,10 +161,6 @@ public final class Node implements NodeView {
 
     KafkaServer kafka() {
         return kafka;
-    }
-
-    private TlsLibrary tlsLibrary() {
-        return TlsLibrary.valueOf(config.settings().get(Settings.SECURITY_TLS).toUpperCase(Locale.ROOT));
     }
 
     private KafkaConfig kafkaConfig() {

@@ -52,7 +52,7 @@ final class NodeBucket {
         var keys = new CredentialsFile(Path.of(settings.get(Settings.BUCKET_CREDENTIALS)), REREAD_KEYS);
         byte[] secret = readSecret(settings.get(Settings.BUCKET_KEY));
         return new BucketHost(
-                new S3Bucket(address, keys, DEADLINE),
+                new S3Bucket(address, keys, DEADLINE, config.tlsLibrary()),
                 new BucketSettings(
                         1000L * settings.get(Settings.BUCKET_LOCAL_SECONDS),
                         1000L * settings.get(Settings.BUCKET_UPLOAD_SECONDS),

@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import quire.security.TlsLibrary;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -67,7 +68,7 @@ class CredentialsFileTest {
     void keysThatComeLateAreAwaited() throws IOException {
         var keys = new CredentialsFile(folder.resolve("credentials"), Duration.ZERO);
         var address = new BucketAddress(URI.create("http://127.0.0.1:1"), "us-east-1", "quire", "");
-        try (var bucket = new S3Bucket(address, keys, Duration.ofSeconds(30))) {
+        try (var bucket = new S3Bucket(address, keys, Duration.ofSeconds(30), TlsLibrary.BORINGSSL)) {
             assertThatThrownBy(bucket.list("", "")::join)
                     .cause()
                     .isInstanceOf(BucketException.class)

@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import quire.security.TlsLibrary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -354,12 +355,12 @@ class S3BucketTest {
         var bucket = new S3Bucket(
                 new BucketAddress(URI.create("http://127.0.0.1:" + atPort), "us-east-1", name, prefix),
                 StaticCredentialsProvider.create(AwsBasicCredentials.create("local", secret)),
-                deadline);
+                deadline, TlsLibrary.BORINGSSL);
         opened.add(bucket);
         return bucket;
     }
 
-    private static void assertFails(CompletableFuture<?> call, Reason reason, String words) {
+    static void assertFails(CompletableFuture<?> call, Reason reason, String words) {
         assertThat(catchThrowable(call::join))
                 .cause()
                 .hasMessageContaining(words)

@@ -1,5 +1,7 @@
 package quire.node.config;
 
+import java.util.Locale;
+import quire.security.TlsLibrary;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -103,6 +105,10 @@ public record NodeConfig(
                 "front.door's port plus --id must not exceed " + HostPort.HIGHEST_PORT);
         require(!proxies.isEmpty(), "front.door needs front.door.proxies, or all clients would seem to be one");
         return new FrontDoor(base, proxies);
+    }
+
+    public TlsLibrary tlsLibrary() {
+        return TlsLibrary.valueOf(settings.get(Settings.SECURITY_TLS).toUpperCase(Locale.ROOT));
     }
 
     private static void requireWholeBucket(Settings settings) {

@@ -59,7 +59,7 @@ public final class Settings {
                     "security.tls",
                     "boringssl",
                     List.of("boringssl", "jdk"),
-                    "With `auth=scram`, the TLS library. Where BoringSSL can't be used, the JDK's stands in, and the node says so as it starts."));
+                    "The TLS library, for `auth=scram` and for a bucket over HTTPS. Where BoringSSL can't be used, the JDK's stands in, and the node says so as it starts."));
 
     /**
      * Lets the HTTP port be reached by other names. It is empty because a node can't know them, and answering to any
