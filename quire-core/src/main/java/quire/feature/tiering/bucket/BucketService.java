@@ -117,10 +117,6 @@ public final class BucketService implements NodeService {
         return buffers.takenBytes();
     }
 
-    public long idleBufferBytes() {
-        return buffers.idleBytes();
-    }
-
     private <T> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> read, int tries) {
         return completedFuture(read).thenCompose(Supplier::get).exceptionallyCompose(failure -> {
             if (!(Failures.cause(failure) instanceof MalformedException)) {

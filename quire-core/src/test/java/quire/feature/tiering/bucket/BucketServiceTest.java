@@ -126,7 +126,6 @@ class BucketServiceTest {
 
         slowAnswer.run();
 
-        assertThat(service.idleBufferBytes()).isPositive();
         assertThat(service.takenBufferBytes()).isZero();
     }
 
