@@ -1,5 +1,8 @@
 package quire.bucket;
 
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,6 +48,13 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     /** What is encrypted and given to the socket at once. It stays in the processor's cache, and other calls get their turns. */
     private static final int PIECE_BYTES = 256 << 10;
 
+    /** How much must have arrived for Linux to wake the loop. Without it, a download wakes it for every record of 16 KiB. */
+    private static final IntegerUnixChannelOption SO_RCVLOWAT =
+            new IntegerUnixChannelOption("SO_RCVLOWAT", /* level= */ 1, /* optname= */ 18);
+
+    /** Several times what TLS may have read from the socket and not yet passed on. */
+    private static final int MAX_UNDECRYPTED_BYTES = 64 << 10;
+
     /** Several times a full page of the longest keys. */
     private static final int MAX_GATHERED_BYTES = 8 << 20;
 
@@ -63,6 +73,11 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     private final CompletableFuture<Answer> result = new WatchedFuture<>();
     private @Nullable Future<?> timer;
     private @Nullable HttpResponse response;
+
+    /** Of the answer's body. It isn't positive if the length is unknown. */
+    private long bytesToCome;
+
+    private boolean wakesForPieces;
     private boolean isSent;
     private boolean isOver;
 
@@ -141,12 +156,26 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (message instanceof HttpResponse first && first.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             response = first;
+            bytesToCome = HttpUtil.getContentLength(first, 0L);
         }
         if (message instanceof HttpContent content && response instanceof HttpResponse first) {
+            bytesToCome -= content.content().readableBytes();
             boolean fits = take(content.content(), first);
+            wakeForPieces(context.channel(), bytesToCome > PIECE_BYTES + MAX_UNDECRYPTED_BYTES && !(content instanceof LastHttpContent));
             if (!fits || content instanceof LastHttpContent) {
                 succeed(context.channel(), first, fits && isSent && HttpUtil.isKeepAlive(first));
             }
+        }
+    }
+
+    private void wakeForPieces(Channel channel, boolean isWanted) {
+        if (isWanted != wakesForPieces && channel instanceof EpollSocketChannel) {
+            try {
+                channel.config().setOption(SO_RCVLOWAT, isWanted ? PIECE_BYTES : 1);
+            } catch (ChannelException _) {
+                // The connection has closed, or this is a sandbox that lacks the option.
+            }
+            wakesForPieces = isWanted;
         }
     }
 
