@@ -1,15 +1,15 @@
 package quire.bucket;
 
-import io.netty.channel.ChannelException;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
@@ -113,7 +113,8 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
                         () -> fail(channel, new SocketTimeoutException("none within " + deadline.toSeconds() + " s")),
                         deadline.toMillis(),
                         TimeUnit.MILLISECONDS);
-        // A server may refuse a request before it has all of it, and close. The write then fails, but the reason can still be read.
+        // A server may refuse a request before it has all of it, and close. The write then fails, but the reason can
+        // still be read.
         channel.config().setOption(ChannelOption.AUTO_CLOSE, false);
         channel.pipeline().addBefore(LAST_HANDLER, null, this);
         var _ = channel.write(head);
@@ -161,7 +162,9 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
         if (message instanceof HttpContent content && response instanceof HttpResponse first) {
             bytesToCome -= content.content().readableBytes();
             boolean fits = take(content.content(), first);
-            wakeForPieces(context.channel(), bytesToCome > PIECE_BYTES + MAX_UNDECRYPTED_BYTES && !(content instanceof LastHttpContent));
+            wakeForPieces(
+                    context.channel(),
+                    bytesToCome > PIECE_BYTES + MAX_UNDECRYPTED_BYTES && !(content instanceof LastHttpContent));
             if (!fits || content instanceof LastHttpContent) {
                 succeed(context.channel(), first, fits && isSent && HttpUtil.isKeepAlive(first));
             }

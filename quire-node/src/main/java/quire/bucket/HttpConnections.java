@@ -139,14 +139,17 @@ final class HttpConnections implements AutoCloseable {
     private Channel connect(@Nullable SslContext context) throws IOException {
         InetSocketAddress remote = route.remote();
         ProxyHandler tunnel = route.tunnel();
-        SslHandler tls = context == null ? null : context.newHandler(ByteBufAllocator.DEFAULT, route.host(), route.port());
+        SslHandler tls =
+                context == null ? null : context.newHandler(ByteBufAllocator.DEFAULT, route.host(), route.port());
         ChannelFuture connected = new Bootstrap()
                 .group(loops)
                 .channel(Transport.BEST.dialling())
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) connectTimeout.toMillis())
                 .option(ChannelOption.TCP_NODELAY, true)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MAX_READ_BYTES))
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MAX_READ_BYTES))
                 .handler(handlers(tunnel, tls))
                 .connect(remote);
         try {
@@ -176,7 +179,8 @@ final class HttpConnections implements AutoCloseable {
                     tls.setHandshakeTimeoutMillis(connectTimeout.toMillis());
                     channel.pipeline().addLast(tls);
                 }
-                var decoding = new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES).setMaxHeaderSize(64 << 10);
+                var decoding =
+                        new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES).setMaxHeaderSize(64 << 10);
                 channel.pipeline()
                         .addLast(new HttpClientCodec(decoding, false, /* failOnMissingResponse= */ false))
                         .addLast(HttpCall.LAST_HANDLER, new BetweenCalls());

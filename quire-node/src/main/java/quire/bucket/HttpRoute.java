@@ -30,7 +30,9 @@ record HttpRoute(URI endpoint, Proxy proxy, String user, String password) {
     static HttpRoute to(URI endpoint) {
         var given = ProxyConfigProvider.fromSystemEnvironmentSettings(true, true, "http");
         String host = endpoint.getHost().toLowerCase(Locale.ROOT);
-        if (given == null || given.host() == null || given.nonProxyHosts().stream().anyMatch(host::matches)) {
+        if (given == null
+                || given.host() == null
+                || given.nonProxyHosts().stream().anyMatch(host::matches)) {
             return new HttpRoute(
                     endpoint, ProxySelector.getDefault().select(endpoint).getFirst(), "", "");
         }

@@ -1,31 +1,21 @@
 package quire.bucket;
 
-import java.util.ArrayList;
-import quire.security.TlsLibrary;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.Base64;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quire.model.WatchedFuture;
+import quire.security.TlsLibrary;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.Buffers;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
 
 /**
  * Each call has a virtual thread, so its callers bound how many there are. The endpoint, region and keys are only those that it is
@@ -92,7 +82,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private void download(String key, long position, ByteBuffer into) {
         // An empty range can't be written, and a server answers an invalid one with the whole object.
         String range = "bytes=" + position + "-" + (position + Math.max(into.remaining(), 1) - 1);
-        var request = endpoint.request(SdkHttpMethod.GET, address.prefix() + key).putHeader("Range", range);
+        var request =
+                endpoint.request(SdkHttpMethod.GET, address.prefix() + key).putHeader("Range", range);
         try {
             if (endpoint.download(request, into).status() != PARTIAL_CONTENT && position != 0) {
                 throw S3Errors.failure(
@@ -126,7 +117,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .filter(object -> !object.text("Key").endsWith("/"))
                         .limit(MAX_KEYS - found.size())
                         .map(object -> new Listed(
-                                address.withoutPrefix(object.text("Key")), Long.parseLong(object.text("Size").strip())))
+                                address.withoutPrefix(object.text("Key")),
+                                Long.parseLong(object.text("Size").strip())))
                         .forEach(found::add);
                 if (found.size() == MAX_KEYS || !page.isTrue("IsTruncated")) {
                     return found;

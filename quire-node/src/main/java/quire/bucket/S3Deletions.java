@@ -1,15 +1,14 @@
 package quire.bucket;
 
-import java.util.stream.Collectors;
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
-import software.amazon.awssdk.http.SdkHttpMethod;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import quire.feature.tiering.bucket.Failures;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
+import software.amazon.awssdk.http.SdkHttpMethod;
 
 /**
  * One erasure of some keys, also from a store that keeps versions, or has no DeleteObjects. It blocks, and knows of the bucket only what

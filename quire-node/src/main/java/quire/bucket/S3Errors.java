@@ -1,8 +1,6 @@
 package quire.bucket;
 
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
 

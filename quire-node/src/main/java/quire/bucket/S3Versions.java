@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import software.amazon.awssdk.http.SdkHttpMethod;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,9 +9,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import quire.spi.Bucket;
 import quire.spi.Bucket.HiddenPage;
+import software.amazon.awssdk.http.SdkHttpMethod;
 
 /** Lists the versions and delete markers under one prefix. Its calls block. */
 record S3Versions(S3Endpoint endpoint, BucketAddress address) {
@@ -84,8 +83,7 @@ record S3Versions(S3Endpoint endpoint, BucketAddress address) {
     }
 
     private Page pageFrom(String startingWith, String key) {
-        return page(
-                startingWith, justBefore(key).equals(startingWith) ? "" : address.prefix() + justBefore(key), "");
+        return page(startingWith, justBefore(key).equals(startingWith) ? "" : address.prefix() + justBefore(key), "");
     }
 
     private Page page(String startingWith, String keyMarker, String versionMarker) {

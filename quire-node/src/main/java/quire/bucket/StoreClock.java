@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import java.time.format.DateTimeParseException;
 import java.util.function.LongSupplier;
 
 /**

@@ -33,7 +33,8 @@ record XmlElement(@Nullable Node node) {
     }
 
     static String write(String name, String text) {
-        return "<" + name + ">" + text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;") + "</" + name + ">";
+        return "<" + name + ">"
+                + text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;") + "</" + name + ">";
     }
 
     boolean isNamed(String name) {

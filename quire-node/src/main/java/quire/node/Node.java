@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,7 +57,6 @@ import quire.node.disk.PrivateFiles;
 import quire.node.disk.UnadvertisedBrokerFiles;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
-import quire.security.TlsLibrary;
 import quire.storage.StoreStats;
 
 /** One running node: its engine, its front end, its HTTP port and, on a controller, its voter. */

@@ -11,11 +11,11 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.HttpMethod;
-import java.lang.foreign.MemorySegment;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -36,7 +36,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -67,16 +66,16 @@ class BucketConnectionsTest {
     Path folder;
 
     private final List<AutoCloseable> opened = new CopyOnWriteArrayList<>();
-    private final AtomicReference<byte[]> stored = new AtomicReference<>(new byte[0]);
+    private volatile byte[] stored = new byte[0];
     private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
     private final HttpHandler oneObject = exchange -> {
         clientPorts.add(exchange.getRemoteAddress().getPort());
         if (exchange.getRequestMethod().equals("PUT")) {
-            stored.set(exchange.getRequestBody().readAllBytes());
+            stored = exchange.getRequestBody().readAllBytes();
             reply(exchange, 200, "");
         } else {
-            exchange.sendResponseHeaders(206, stored.get().length);
-            exchange.getResponseBody().write(stored.get());
+            exchange.sendResponseHeaders(206, stored.length);
+            exchange.getResponseBody().write(stored);
             exchange.close();
         }
     };
@@ -136,7 +135,7 @@ class BucketConnectionsTest {
 
         open("https://127.0.0.1:" + port).put("key", SMALL).join();
 
-        assertThat(stored.get()).hasSize(1);
+        assertThat(stored).hasSize(1);
         assertThat(asked.join()).startsWith("CONNECT 127.0.0.1:" + port).contains("Basic dXNlcjpwdWJsaWM=");
     }
 
@@ -154,7 +153,7 @@ class BucketConnectionsTest {
         setProperty("http.nonProxyHosts", "127.*");
         open(endpoint).put("key", SMALL).join();
 
-        assertThat(stored.get()).hasSize(1);
+        assertThat(stored).hasSize(1);
         assertThat(asked)
                 .singleElement()
                 .asString()
@@ -174,10 +173,12 @@ class BucketConnectionsTest {
         });
         int length = 32 << 20;
         ByteBuffer object = ByteBuffer.allocateDirect(length);
-        try (var connections = new HttpConnections(HttpRoute.to(URI.create("http://127.0.0.1:" + port)), TlsLibrary.JDK, DEADLINE)) {
+        try (var connections =
+                new HttpConnections(HttpRoute.to(URI.create("http://127.0.0.1:" + port)), TlsLibrary.JDK, DEADLINE)) {
             var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/key");
             assertThatIOException()
-                    .isThrownBy(() -> connections.call(new HttpCall(head, List.of(object), null, Duration.ofSeconds(1))))
+                    .isThrownBy(
+                            () -> connections.call(new HttpCall(head, List.of(object), null, Duration.ofSeconds(1))))
                     .withMessage("none within 1 s");
             MemorySegment.ofBuffer(object).fill((byte) 1);
             hasFailed.complete(null);

@@ -79,7 +79,9 @@ class CheckedPutsTest {
 
     private CompletableFuture<Void> put() {
         accepted.clear();
-        return bucket.put("key", List.of(StandardCharsets.US_ASCII.encode("1234"), ByteBuffer.wrap(new byte[] {53, 54, 55, 56, 57})));
+        return bucket.put(
+                "key",
+                List.of(StandardCharsets.US_ASCII.encode("1234"), ByteBuffer.wrap(new byte[] {53, 54, 55, 56, 57})));
     }
 
     @Test

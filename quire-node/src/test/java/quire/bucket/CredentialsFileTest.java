@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import quire.security.TlsLibrary;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.security.TlsLibrary;
 import quire.spi.BucketException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 

@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import quire.security.TlsLibrary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -41,6 +40,7 @@ import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
+import quire.security.TlsLibrary;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
@@ -355,7 +355,8 @@ class S3BucketTest {
         var bucket = new S3Bucket(
                 new BucketAddress(URI.create("http://127.0.0.1:" + atPort), "us-east-1", name, prefix),
                 StaticCredentialsProvider.create(AwsBasicCredentials.create("local", secret)),
-                deadline, TlsLibrary.BORINGSSL);
+                deadline,
+                TlsLibrary.BORINGSSL);
         opened.add(bucket);
         return bucket;
     }

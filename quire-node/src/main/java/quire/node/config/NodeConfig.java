@@ -1,11 +1,10 @@
 package quire.node.config;
 
-import java.util.Locale;
-import quire.security.TlsLibrary;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -18,6 +17,7 @@ import quire.input.HostPort;
 import quire.input.InputException;
 import quire.kafka.FrontDoor;
 import quire.model.metadata.Address;
+import quire.security.TlsLibrary;
 
 /**
  * All that a node is told when it starts. Making one that can't work throws {@link InputException}.
