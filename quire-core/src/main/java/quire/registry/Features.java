@@ -1,5 +1,7 @@
 package quire.registry;
 
+import quire.feature.queues.SqsFeature;
+
 import java.util.List;
 import quire.feature.compaction.CompactionFeature;
 import quire.feature.heap.HeapFeature;
@@ -34,6 +36,7 @@ public final class Features {
             new MovesFeature(), // messages 112 to 127
             PinRequests::new,
             new QueuesFeature(), // messages 208 to 223
+ new SqsFeature(), // messages 192 to 199
             new TransactionsFeature(), // messages 240 to 251
             new QuotasFeature(), // messages 144 to 151
             HoldingsExchange::new,

@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import quire.sqs.SqsServer;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,12 +17,14 @@ import quire.kafka.spec.ApiSpec;
 import quire.security.Tls;
 import quire.security.admission.UnauthenticatedConnection;
 
-/** Serves Kafka clients on behalf of one node. */
+/** Serves Kafka's and SQS's clients on behalf of one node. */
 public final class KafkaServer implements AutoCloseable {
     private final ClientPort port;
     private final FrontEnd frontEnd;
+ private final SqsServer sqs;
 
-    private KafkaServer(ClientPort port, FrontEnd frontEnd) {
+    private KafkaServer(ClientPort port, FrontEnd frontEnd, SqsServer sqs) {
+ this.sqs = sqs;
         this.port = port;
         this.frontEnd = frontEnd;
     }
@@ -47,12 +51,11 @@ public final class KafkaServer implements AutoCloseable {
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
         var frontEnd = new FrontEnd(config, broker, port.loops(), quorum, groupApis, unadvertised, tls);
-        port.open(
+        var sqs = new SqsServer(frontEnd.locator, frontEnd.accounts, port.loops(), config.limits(), tls);
+ port.open(
                 tls == null
                         ? trusting(frontEnd.trustedSessions())
-                        : new SaslGate(tls, frontEnd.locator, frontEnd.accounts, frontEnd.routes),
-                tls);
-        return new KafkaServer(port, frontEnd);
+                        : new SaslGate(tls, frontEnd.locator, frontEnd.accounts, frontEnd.routes), sqs::serve, tls); return new KafkaServer(port, frontEnd, sqs);
     }
 
     private static ClientSession.Reception trusting(Supplier<ClientSession> sessions) {
@@ -102,6 +105,7 @@ public final class KafkaServer implements AutoCloseable {
     /** Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. */
     @Override
     public void close() {
-        port.close();
+        sqs.dismissClients().join();
+ port.close();
     }
 }

@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFileAttributes;
  * node.pem, node.key       shown to other nodes, and on the HTTP port
  * public.pem, public.key   shown to Kafka clients; without them, the node's are
  * operators                lines of LOGIN:VERIFIER
+ * sqs.key                  the secret from which access keys are made; without it, SQS's API is off
  * </pre>
  */
 public final class Secrets {
@@ -25,6 +26,7 @@ public final class Secrets {
     public static final String NODE_CHAIN = "node.pem";
     public static final String NODE_KEY = "node.key";
     public static final String OPERATORS = "operators";
+ public static final String SQS_KEY = "sqs.key";
 
     /** Ends a line of {@link #OPERATORS}, after a colon, if that login may only look. */
     public static final String READ_ONLY = "read-only";

@@ -42,6 +42,7 @@ public final class SecurityFolder {
     private volatile Operators operators;
     private volatile long operatorsReadAtNanos;
     private volatile String whyPassedOver = "";
+ private volatile AccessKeys accessKeys;
     private List<String> logged = List.of();
     private Instant loggedAt = Instant.EPOCH;
 
@@ -51,7 +52,8 @@ public final class SecurityFolder {
         this.host = host;
         this.clock = clock;
         certificates = CertificateSet.of(CertificateSet.readFiles(path), Map.of(), host, clock.instant());
-        operatorsReadAtNanos = System.nanoTime();
+        accessKeys = AccessKeys.read(path.resolve(Secrets.SQS_KEY));
+ operatorsReadAtNanos = System.nanoTime();
         operators = Operators.read(path.resolve(Secrets.OPERATORS), new byte[0]);
         if (!operators.flaws().isEmpty()) {
             throw new IOException(operators.flaws().getFirst());
@@ -75,6 +77,10 @@ public final class SecurityFolder {
     }
 
     void reloadCertificates() {
+        if (AccessKeys.read(path.resolve(Secrets.SQS_KEY)) instanceof AccessKeys latest && !latest.equals(accessKeys)) {
+            accessKeys = latest;
+            audit(path.resolve(Secrets.SQS_KEY), "done");
+        }
         try {
             renew(CertificateSet.readFiles(path));
             whyPassedOver = "";
@@ -148,6 +154,7 @@ public final class SecurityFolder {
             warnings.add("the old certificates are still in use, since the new ones can't be: " + reason);
         }
         warnings.addAll(operators.flaws());
+ accessKeys.flaw().ifPresent(warnings::add);
         return warnings;
     }
 
@@ -204,6 +211,11 @@ public final class SecurityFolder {
     /** Whether the last reading is recent enough to go by. Ask this first, and then for {@link #operators}. */
     boolean knowsOperators() {
         return System.nanoTime() - operatorsReadAtNanos < OPERATORS_TRUSTED_FOR.toNanos();
+    }
+
+    /** It is another object after each change. */
+    public AccessKeys accessKeys() {
+        return accessKeys;
     }
 
     Operators operators() {

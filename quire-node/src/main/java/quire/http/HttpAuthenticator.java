@@ -61,7 +61,8 @@ public final class HttpAuthenticator {
             "POST /api/queue/redrive",
             "GET /api/account",
             "GET /api/account/bills",
-            "GET /api/account/refusals");
+            "GET /api/account/refusals",
+"POST /api/access-key");
 
     /** Saving usage only hastens what a node does anyway, and a bill can't be read whole without it. */
     private static final Set<String> HARMLESS_POSTS = Set.of(LOG_IN, LOG_OUT, "POST /api/usage/save");

@@ -1,5 +1,7 @@
 package quire.cli.local;
 
+import quire.security.AccessKeys;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +21,7 @@ import quire.security.Secrets;
  * What makes a local cluster secure, beside its {@link LocalLayout}.
  *
  * <pre>
- * security/           the nodes' certificates, and the operator's verifier
+ * security/           the nodes' certificates, the operator's verifier, and the secret for access keys
  * client.properties   the operator's login, for Java clients and for quire's own commands
  * kcat.conf           the same for librdkafka
  * </pre>
@@ -35,6 +37,9 @@ public record LocalSecurity(LocalLayout layout) {
                 var login = new ClientLogin(Tenant.OPERATOR, password, folder.resolve(Secrets.AUTHORITIES));
                 Secrets.writePrivately(kcatConfig(), lines(login.forLibrdkafka()));
                 Secrets.writePrivately(javaConfig(), lines(login.forJava()));
+            }
+            if (!Files.exists(folder.resolve(Secrets.SQS_KEY))) {
+                Secrets.writePrivately(folder.resolve(Secrets.SQS_KEY), AccessKeys.newSecret() + "\n");
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

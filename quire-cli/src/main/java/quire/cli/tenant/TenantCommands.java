@@ -1,5 +1,7 @@
 package quire.cli.tenant;
 
+import quire.security.AccessKey;
+
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ import quire.security.Verifier;
             TenantCommands.Describe.class,
             TenantCommands.Rotate.class,
             TenantCommands.Revoke.class,
+ TenantCommands.ShowAccessKey.class,
             TenantCommands.SetQuotas.class,
             TenantUsageCommand.class,
             TenantSuspensionCommands.Suspend.class,
@@ -236,6 +239,21 @@ public final class TenantCommands {
             tenants.revoke(login);
             requireInForce(tenants);
             output.print(Map.of("revoked", login), () -> "Revoked " + login + ".");
+        }
+    }
+
+    @Command(
+            name = "access-key",
+            description = "Show a login's key for SQS's API. It changes with the login's password.",
+            footer = "%nExample:%n  quire tenant access-key acme")
+    static final class ShowAccessKey extends Verb {
+        @Parameters(paramLabel = "LOGIN")
+        String login;
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            AccessKey key = tenants.accessKey(login);
+            output.print(key, () -> "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s".formatted(key.accessKeyId(), key.secretAccessKey()));
         }
     }
 

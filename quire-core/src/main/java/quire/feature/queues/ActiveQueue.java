@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import quire.feature.queues.delivery.QueueSettings;
+
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ final class ActiveQueue {
     final Verdicts verdicts;
     final UpdateWriter writer = new UpdateWriter(this);
 
+    /** Null for a share group's queue. */
+    final @Nullable SqsQueue sqs;
+
     /** Belongs to {@link LedQueues#wakeBy}. */
     long deadlineMillis = Deliveries.NEVER;
 
@@ -59,8 +64,9 @@ final class ActiveQueue {
         this.tenant = Topic.tenantOf(group);
         this.committed = committed;
         this.settingsVersion = led.node.catalog().groups().version();
-        this.deliveries = new Deliveries(committed.row(), led.settingsOf(group), led.nowMillis());
+        this.deliveries = new Deliveries(committed.row(), led.settingsOf(route.pieceId(), committed), led.nowMillis());
         this.verdicts = new Verdicts(this, deliveries.nextOffset());
+ this.sqs = deliveries.settings().isSqs() ? new SqsQueue(this, deliveries) : null;
     }
 
     void attach(QueueWorker worker) {
@@ -75,7 +81,7 @@ final class ActiveQueue {
     }
 
     boolean hasWorkers() {
-        return !workers.isEmpty();
+        return !workers.isEmpty() || (sqs != null && sqs.isInUse());
     }
 
     /** Any update undoes a note that it has no worker. */
@@ -154,7 +160,7 @@ final class ActiveQueue {
         return piece;
     }
 
-    private Window window(PieceView piece) {
+    Window window(PieceView piece) {
         return new Window(readableFrom(piece, deliveries.firstReadyOffset()), visibleEnd(piece));
     }
 
@@ -186,7 +192,7 @@ final class ActiveQueue {
                 : piece.nextOffset();
     }
 
-    private static int bytesPerOffset(PieceView piece) {
+    static int bytesPerOffset(PieceView piece) {
         return (int) Math.ceilDiv(piece.retainedBytes(), Math.max(1, piece.nextOffset() - piece.startOffset()));
     }
 
@@ -194,9 +200,13 @@ final class ActiveQueue {
     @Nullable
     PieceView refresh() {
         long version = led.node.catalog().groups().version();
-        if (version != settingsVersion) {
+        if (sqs != null) {
+            if (led.settingsOf(route.pieceId(), committed) instanceof QueueSettings latest && latest.isSqs()) {
+                deliveries.configure(latest);
+            }
+        } else if (version != settingsVersion) {
             settingsVersion = version;
-            deliveries.configure(led.settingsOf(group));
+            deliveries.configure(led.settingsOf(route.pieceId(), committed));
             wakeIn(0);
         }
         PieceView piece = hasEnded ? null : led.piece(route.pieceId());
@@ -221,7 +231,7 @@ final class ActiveQueue {
     }
 
     void onMessages() {
-        if (!line.isEmpty() || deliveries.needsSweeps()) {
+        if (!line.isEmpty() || deliveries.needsSweeps() || sqs != null) {
             stir();
         }
     }
@@ -259,12 +269,15 @@ final class ActiveQueue {
             deadLetters.buryIfDue(piece);
         }
         serveLine();
-        writer.writeIfDue();
+ if (sqs != null) {
+ sqs.serve(piece);
+}
+ writer.writeIfDue();
         if (isCounting() || (deliveries.needsSweeps() && hasWorkers())) {
             delayReader().readIfDue(piece);
         }
         account();
-        if (workers.isEmpty() && isDrained() && !committed.hasDying() && !isCounting()) {
+        if (!hasWorkers() && isDrained() && !committed.hasDying() && !isCounting()) {
             end();
         }
     }
@@ -388,6 +401,9 @@ final class ActiveQueue {
         deliveries.revokeUnsent();
         account();
         writer.refuseUnwritten();
+ if (sqs != null) {
+ sqs.end();
+}
         if (delayReader != null) {
             delayReader.endCount();
         }

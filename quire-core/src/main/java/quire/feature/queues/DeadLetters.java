@@ -79,7 +79,8 @@ final class DeadLetters {
             return;
         }
         if (queue.led.nowMillis() < restsUntilMillis) {
-            if (restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)) {
+            // A receipt can't delete a message that is in a bundle.
+ if (queue.sqs == null && restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)) {
                 messages.bundleIfMany(queue.isShortOfRoom());
             }
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());
@@ -178,7 +179,7 @@ final class DeadLetters {
                 * Math.clamp(dying.getLast().to() - first, 1, MAX_READ_BYTES / READ_BYTES_PER_OFFSET);
         return node.read(host, source, queue.route, first, bytes)
                 .thenApply(this::beforeOpenTransactions)
-                .thenCompose(batches -> abortsAmong(batches, source, first)
+                .thenCompose(batches -> node.abortsAmong(batches, source, queue.route, first)
                         .thenCompose(
                                 aborts -> node.parse(host, () -> host.deadLettersOf(batches, dying, aborts, postmark))))
                 .thenCompose(letters -> send(host, postmark, letters.batch(), first < queue.overdueBefore)
@@ -200,13 +201,7 @@ final class DeadLetters {
         return settled;
     }
 
-    private CompletableFuture<Aborts> abortsAmong(List<BatchBytes> batches, Topic source, long from) {
-        List<BatchBytes> transactional =
-                batches.stream().filter(BatchBytes::isTransactional).toList();
-        return transactional.isEmpty()
-                ? completedFuture(Aborts.NONE)
-                : node.onEngine(node.context.partitions().findAborts(source, queue.route, transactional, from));
-    }
+    
 
     private CompletableFuture<Void> send(
             QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch, boolean isOverdue) {

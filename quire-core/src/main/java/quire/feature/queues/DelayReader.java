@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import java.util.Objects;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +109,7 @@ final class DelayReader {
         long end = queue.visibleEnd(piece);
         QueueHost host = node.host;
         Topic topic = node.catalog().topicOfPartition(queue.route.partitionId());
-        if (host == null || topic == null || nowMillis < restsUntilMillis) {
+        if (host == null || (queue.sqs != null && node.sqsHost == null) || topic == null || nowMillis < restsUntilMillis) {
             queue.wakeIn(Math.max(0, restsUntilMillis - nowMillis));
             return;
         }
@@ -142,7 +144,9 @@ final class DelayReader {
     private Timestamps timestampsOf(QueueHost host, List<BatchBytes> batches, long from, long end) {
         List<BatchBytes> visible =
                 batches.stream().takeWhile(batch -> batch.baseOffset() < end).toList();
-        Timestamps timestamps = host.timestampsOf(queue.tenant, queue.route.partitionId(), visible, from);
+        Timestamps timestamps = queue.sqs == null
+   ? host.timestampsOf(queue.tenant, queue.route.partitionId(), visible, from)
+   : Objects.requireNonNull(node.sqsHost).dueTimesOf(queue.tenant, visible, from);
         if (visible.isEmpty()) {
             timestamps.reach(end);
         }

@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import quire.model.metadata.Topic;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -96,16 +98,26 @@ final class LedQueues {
                 && journal.replica().state().isOpen(route);
     }
 
-    QueueSettings settingsOf(String group) {
-        Map<String, String> values = node.catalog().groups().of(group).values();
+    QueueSettings settingsOf(long pieceId, QueueState queue) {
+        if (node.catalog().topicOfPartition(pieceId) instanceof Topic topic && SqsTopics.ownsRow(topic, queue.group())) {
+            return SqsTopics.settingsOf(topic, node.catalog(), mayHaveDelayedMessages(pieceId, queue));
+        }
+        Map<String, String> values = node.catalog().groups().of(queue.group()).values();
         return values.isEmpty() ? QueueSettings.DEFAULTS : QueueSettings.of(values);
+    }
+
+    /** A delayed message's timestamp is its due time. So a queue needs no sweeps while no timestamp lies ahead. */
+    private boolean mayHaveDelayedMessages(long pieceId, QueueState queue) {
+        return !(piece(pieceId) instanceof PieceView piece && node.host instanceof QueueHost host)
+                || piece.maxTimestamp() > host.wallMillis()
+                || queue.hasUnadmittedBefore(piece.startOffset());
     }
 
     QueueResult attach(QueueWorker worker, Route route) {
         if (!serves(route)) {
             return QueueResult.NOT_LEADER;
         }
-        if (committed().find(route.pieceId(), worker.group) instanceof QueueState state) {
+        if (committed().find(route.pieceId(), worker.group) instanceof QueueState state && !settingsOf(route.pieceId(), state).isSqs()) {
             activate(route, state).attach(worker);
             return QueueResult.OK;
         }
@@ -145,7 +157,7 @@ final class LedQueues {
     }
 
     private boolean hasNoLocks(long pieceId) {
-        return queuesOf(pieceId).stream().allMatch(queue -> queue.isDrained() && !queue.isBurying())
+        return queuesOf(pieceId).stream().allMatch(queue -> (queue.sqs != null || queue.isDrained()) && !queue.isBurying())
                 && !(pieceId == Drains.WHOLE_JOURNAL && node.localMoves.involves(this));
     }
 
@@ -263,7 +275,7 @@ final class LedQueues {
         activateIf(
                 pieceId,
                 state -> state.hasParked()
-                        && !settingsOf(state.group()).deadLetterTopic().isEmpty());
+                        && !settingsOf(pieceId, state).deadLetterTopic().isEmpty());
     }
 
     /** Dead letters are owed whether or not any worker comes. */

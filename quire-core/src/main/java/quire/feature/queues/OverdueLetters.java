@@ -14,7 +14,7 @@ public final class OverdueLetters {
                 && part.led() instanceof LedQueues led) {
             for (QueueState queue : led.committed().of(pieceId)) {
                 if (!led.node.mayPark()
-                        && led.settingsOf(queue.group()).deadLetterTopic().isEmpty()) {
+                        && led.settingsOf(pieceId, queue).deadLetterTopic().isEmpty()) {
                     continue;
                 }
                 allowed = Math.min(allowed, queue.firstDyingOffset());

@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import quire.feature.queues.delivery.Visibility;
+
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
@@ -46,20 +48,20 @@ record QueueDescriber(LedQueues led, String group, Route route) {
             active.refresh();
             return active.deliveries;
         }
-        var idle = new Deliveries(state.row(), led.settingsOf(group), led.nowMillis());
+        var idle = new Deliveries(state.row(), led.settingsOf(piece.id(), state), led.nowMillis());
         idle.expireBefore(piece.firstRetainedOffset());
         return idle;
     }
 
     private QueueStatus statusOf(QueueState state, Deliveries queue, PieceView piece) {
         long unread = unread(queue, piece);
+ long hidden = queue.settings().isSqs() ? new Visibility(queue).hiddenCount() : 0;
         return new QueueStatus(
                 route.partitionId(),
                 QueueResult.OK,
                 queue.startOffset(),
                 queue.readyCount() + queue.parked().revivedCount(queue.settings()) + unread,
-                queue.lockedCount(),
-                queue.waitingCount() + queue.delays().count() - dueInStretches(queue),
+                queue.lockedCount() + hidden, queue.waitingCount() - hidden + queue.delays().count() - dueInStretches(queue),
                 queue.dying().count(),
                 state.totals(),
                 0,

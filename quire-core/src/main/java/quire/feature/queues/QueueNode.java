@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import quire.model.entry.Aborts;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +30,10 @@ final class QueueNode {
     final Errands sweeps = new Errands();
     final Errands burials = new Errands();
     final Errands bucketReads = new Errands();
+ final Errands receives = new Errands();
 
     volatile @Nullable QueueHost host;
+ volatile @Nullable SqsHost sqsHost;
 
     QueueNode(NodeContext context, WorkerIsolation isolation) {
         this.isolation = isolation;
@@ -80,6 +84,14 @@ final class QueueNode {
                             0);
                     return batches;
                 });
+    }
+
+    /** The aborted transactions among some batches that have just been read. It completes like a read. */
+    CompletableFuture<Aborts> abortsAmong(List<BatchBytes> batches, Topic topic, Route route, long from) {
+        List<BatchBytes> transactional = batches.stream().filter(BatchBytes::isTransactional).toList();
+        return transactional.isEmpty()
+                ? WatchedFuture.completedFuture(Aborts.NONE)
+                : onEngine(context.partitions().findAborts(topic, route, transactional, from));
     }
 
     /** Runs it beside the engine, and completes like a read. */

@@ -27,7 +27,7 @@ public final class QueueService implements QueueDesk {
     private static final PeerCalls.Patience PATIENCE = PeerCalls.Patience.repeating(3000, 500);
 
     private final NodeContext context;
-    private final QueueNode node;
+    final QueueNode node;
 
     QueueService(NodeContext context) {
         this.context = context;

@@ -103,7 +103,7 @@ public final class StoredRecords implements BatchFormat.Records {
     }
 
     /** The same as they are encoded, byte for byte. */
-    InputStream content() throws IOException {
+    public InputStream content() throws IOException {
         return follow(scanner.contentBytes());
     }
 

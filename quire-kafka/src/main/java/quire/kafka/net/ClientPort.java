@@ -1,5 +1,7 @@
 package quire.kafka.net;
 
+import java.util.function.Consumer;
+
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -106,8 +108,11 @@ public final class ClientPort {
         return List.copyOf(loops.values());
     }
 
-    /** @param tls null to serve in the clear */
-    public void open(ClientSession.Reception reception, @Nullable Tls tls) throws IOException {
+    /**
+     * @param http takes the connections that turn out to speak HTTP
+     * @param tls null to serve in the clear
+     */
+    public void open(ClientSession.Reception reception, Consumer<HttpSocket> http, @Nullable Tls tls) throws IOException {
         var service = new GuardedPort.Service() {
             @Override
             public boolean isOpen() {
@@ -128,7 +133,8 @@ public final class ClientPort {
                     RemoteEndpoint call = UnauthenticatedConnection.on(channel).call();
                     boolean standsIn = call.proxyPort() instanceof Integer dialled
                             && config.frontDoor().meantAnotherThan(nodeId, dialled);
-                    loop.serve(
+                    channel.pipeline().addLast(new HttpSwitch(http));
+ loop.serve(
                             new ClientSocket(channel, call.from(), standsIn, () -> new SocketCancellation(channel)),
                             reception.receive(channel));
                 } else {

@@ -162,6 +162,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    /** Leaves the channel to another protocol, before any of its bytes have been read. */
+    void retire() {
+        state = State.CLOSED;
+        loop.remove(this);
+        loop.shares.leave(caller.tenant());
+        channel.pipeline().remove(this);
+        if (channel.pipeline().context(gate) != null) {
+            channel.pipeline().remove(gate);
+        }
+    }
+
     /** Any thread may ask. */
     boolean isConnected() {
         return channel.isActive();

@@ -143,6 +143,11 @@ public final class Accounts {
         }
     }
 
+    /** How long reads alone must wait. Any thread may call it. */
+    public int readDebtMillis(String tenant) {
+        return areKept() ? of(tenant).searchWaitMillis() : 0;
+    }
+
     /** How long such work must wait. Any thread may call it. */
     public int debtMillis(String tenant) {
         return areKept()

@@ -1,5 +1,7 @@
 package quire.http.client;
 
+import quire.security.AccessKey;
+
 import static quire.http.client.ApiClient.escape;
 
 import java.io.IOException;
@@ -65,6 +67,10 @@ public record TenantClient(ApiClient node) {
                 "POST",
                 "api/login" + (isNew ? "?new" : ""),
                 Json.write(TenantReport.Wanted.withVerifier(login, verifier, names)));
+    }
+
+    public AccessKey accessKey(String login) throws IOException {
+        return Json.read(node.call("POST", "api/access-key?name=" + escape(login)), AccessKey.class);
     }
 
     public void revoke(String login) throws IOException {

@@ -1,5 +1,9 @@
 package quire.http.console;
 
+import quire.security.AccessKeys;
+import quire.model.metadata.Login;
+import quire.security.Tls;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -73,6 +77,29 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
                         .limit(REFUSALS_SHOWN)
                         .map(each -> each.namedIn(caller.namespace()))
                         .toList());
+    }
+
+    /** For that login, its tenant's owners and operators. It changes nothing, but only a POST is kept from read-only operators. */
+    public Response accessKey(Request request) {
+        String name = request.text("name");
+        Caller caller = request.pass().caller();
+        if (!(node.tls() instanceof Tls tls)) {
+            throw new ApiException(ApiException.CONFLICT, "authentication is off, so use the tenant's name as the key's id, and any secret");
+        }
+        Login login = node.syncedCatalog().tenants().login(name);
+        boolean isOwner = caller.mayDoAnything() && Login.tenantOf(name).equals(caller.tenant());
+        if (caller.isRevoked() || !caller.isCurrent() || !(caller.isUnrestricted() || isOwner || name.equals(request.pass().name()))) {
+            throw new ApiException(ApiException.FORBIDDEN, "a login's key is only for that login, its tenant's owners and operators");
+        }
+        if (login == null) {
+            throw new ApiException(ApiException.NOT_FOUND, "no tenant has the login " + name);
+        }
+        AccessKeys keys = tls.folder().accessKeys();
+        if (!keys.areOn()) {
+            throw new ApiException(ApiException.CONFLICT, keys.whyOff());
+        }
+        request.pass().audit("ShowAccessKey " + name, "done");
+        return Response.json(keys.of(login));
     }
 
     private static String tenantOf(Request request, AclOperation... needed) {

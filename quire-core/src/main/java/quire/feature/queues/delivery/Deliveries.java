@@ -32,10 +32,13 @@ public final class Deliveries {
     /** They may lie anywhere, so one that is stuck holds up no other. */
     public static final int MAX_UNFINISHED = 4096;
 
+    /** As in SQS. The tenant's room in the journal is used up sooner. */
+    private static final int MAX_UNFINISHED_FOR_SQS = 120_000;
+
     public static final long NEVER = Long.MAX_VALUE;
 
     private final PendingChanges changes;
-    private final Backlog usual = new Backlog();
+    final Backlog usual = new Backlog();
     private final Backlog suspects = new Backlog();
     private final FailingMessages failing;
     private final Locks locked = new Locks();
@@ -142,7 +145,7 @@ public final class Deliveries {
 
     /** How many more messages {@link #MAX_UNFINISHED} allows. Those that may never finish don't count. */
     public long room() {
-        return MAX_UNFINISHED - usual.count() - suspects.count() - locked.count();
+        return (settings.isSqs() ? MAX_UNFINISHED_FOR_SQS : MAX_UNFINISHED) - usual.count() - suspects.count() - locked.count();
     }
 
     /** Names the messages that keep failing, or is empty. */
@@ -225,6 +228,16 @@ public final class Deliveries {
         }
     }
 
+    /** Makes up to so many new messages ready. The next update saves that. */
+    void examine(long most, Window window, OffsetGaps gaps) {
+        skip(nextOffset, gaps.skip(nextOffset));
+        long to = Math.min(window.to(), nextOffset + most);
+        if (to > nextOffset) {
+            usual.ready.add(nextOffset, to, 0);
+            nextOffset = to;
+        }
+    }
+
     private void lend(Lease lease, long from, long to, int delivery) {
         locked.add(from, to, lease, delivery);
         lease.add(new Lease.Delivery(from, to, delivery), settings.goesAlone(delivery));
@@ -286,6 +299,9 @@ public final class Deliveries {
     }
 
     private Backlog backlogAfter(int deliveries, boolean wasSilent) {
+        if (settings.isSqs()) {
+ return usual;
+}
         if (wasSilent && settings.isLastAfter(deliveries)) {
             return suspects;
         }
@@ -297,6 +313,12 @@ public final class Deliveries {
         suspects.remove(from, to);
         failing.remove(from, to);
         dying.remove(from, to);
+    }
+
+    /** Finishes those of the messages that are unfinished. None may be locked. */
+    void accept(long from, long to) {
+        removeUnlocked(from, to);
+        changes.add(Range.finished(from, to, Fate.ACCEPTED));
     }
 
     /** A read has shown that the offsets hold no message. */
@@ -407,7 +429,7 @@ public final class Deliveries {
         changes.noteNewDelays();
     }
 
-    private void change(Range range, boolean wasSilent, long nowMillis) {
+    void change(Range range, boolean wasSilent, long nowMillis) {
         place(range, wasSilent, nowMillis);
         changes.add(range);
     }

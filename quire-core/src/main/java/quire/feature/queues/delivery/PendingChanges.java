@@ -30,8 +30,13 @@ final class PendingChanges {
         return ++lastBundleNumber;
     }
 
+    /** One that continues the last is joined to it. */
     void add(Range range) {
-        ranges.add(range);
+        if (!ranges.isEmpty() && range.between(ranges.getLast().from(), range.from()).equals(ranges.getLast())) {
+            ranges.add(range.between(ranges.removeLast().from(), range.to()));
+        } else {
+            ranges.add(range);
+        }
         hasChanged = true;
     }
 

@@ -10,6 +10,7 @@ import quire.model.metadata.GroupSettings;
  * @param maxDeliveries {@link #UNLIMITED} unless the group has set a limit or a dead-letter topic
  * @param deadLetterTopic empty if there is none
  * @param hasShortNames whether its dead letters name their topic and group without the tenant
+ * @param isSqs whether the queue is served through {@link Visibility}, and so has no locks, suspects or bundles
  */
 public record QueueSettings(
         int lockMillis,
@@ -21,7 +22,8 @@ public record QueueSettings(
         boolean delaysDelivery,
         String deadLetterTopic,
         boolean hasShortNames,
-        boolean readsCommitted) {
+        boolean readsCommitted,
+        boolean isSqs) {
     public static final String LOCK_MS = GroupSettings.LOCK_MS;
     public static final String MAX_DELIVERIES = GroupSettings.MAX_DELIVERIES;
     public static final String MAX_LOCKS = "share.partition.max.record.locks";
@@ -54,7 +56,11 @@ public record QueueSettings(
                 Boolean.parseBoolean(values.get(DELAYS)),
                 deadLetterTopic,
                 Boolean.parseBoolean(values.get(SHORT_NAMES)),
-                "read_committed".equalsIgnoreCase(values.get(ISOLATION)));
+                "read_committed".equalsIgnoreCase(values.get(ISOLATION)), false);
+    }
+
+    public static QueueSettings forSqs(int maxReceives, String deadLetterTopic, boolean delaysDelivery) {
+        return new QueueSettings(0, maxReceives, 0, false, 0, 0, delaysDelivery, deadLetterTopic, true, true, true);
     }
 
     public static int lockMillisIn(Map<String, String> values) {

@@ -116,6 +116,11 @@ public final class QueueState {
         return to <= nextOffset;
     }
 
+    /** Whether it has passed over any delayed message, or has yet to examine some before an offset. */
+    public boolean hasUnadmittedBefore(long offset) {
+        return !delays.isEmpty() || nextOffset < offset;
+    }
+
     public Totals totals() {
         return new Totals(accepted, deadLettered, dropped, expired);
     }

@@ -1,5 +1,7 @@
 package quire.kafka.api.admin;
 
+import quire.feature.queues.SqsTopics;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -280,6 +282,9 @@ public record TopicAdmin(PartitionLocator locator, KafkaConfig config) {
     }
 
     private static AdminCommand checkGrowth(CreatePartitionsTopic wanted, Topic topic) {
+        if (SqsTopics.isQueue(topic)) {
+            throw Errors.INVALID_PARTITIONS.exception("This topic is an SQS queue, which has one partition.");
+        }
         int count = checkCount(wanted.count(), topic.partitionCount());
         // kafkajs sends an empty list where it means none.
         if (wanted.assignments() != null && !wanted.assignments().isEmpty()) {

@@ -1,5 +1,7 @@
 package quire.kafka.api.admin;
 
+import quire.feature.queues.SqsTopics;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -208,6 +210,13 @@ final class TopicSettings {
                             policy.minLagMillis(),
                             CleanupPolicy.MAX_LAG_MS,
                             policy.maxLagMillis()));
+        }
+    }
+
+    /** For all that an existing topic would have. */
+    static void requireFitFor(Topic topic, Map<String, String> settings) {
+        if (SqsTopics.isQueue(topic) && CleanupPolicy.of(settings).compacts()) {
+            throw new InvalidConfigurationException("This topic is an SQS queue, which can't be compacted.");
         }
     }
 

@@ -1,0 +1,180 @@
+package quire.sqs;
+
+import org.apache.kafka.common.acl.AclOperation;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.PrimitiveIterator;
+import quire.feature.queues.Settlement;
+import quire.feature.queues.SqsAnswer;
+import quire.feature.queues.SqsDesk;
+import quire.feature.queues.SqsResult;
+import java.util.stream.Stream;
+import quire.model.metadata.Topic;
+import quire.model.WatchedFuture;
+
+/** ReceiveMessage, and the actions that take its receipt handles. They all need the right to read. */
+record ReceiveActions(QueueAccess queues, SqsDesk desk) {
+    private static final int MOST_MESSAGES = 10;
+    private static final int MAX_REPLY_BYTES = 1 << 20;
+
+    private record Change(ReceiptHandle handle, int hideMillis) {}
+
+    /** The names of the attributes that a receive asks for. */
+    private record Selection(List<String> system, List<String> own) {
+        boolean hasSystem(String name) {
+            return system.contains("All") || system.contains(name);
+        }
+
+        boolean has(MessageAttribute attribute) {
+            return own.stream().anyMatch(name -> name.equals("All")
+                    || name.equals(".*")
+                    || name.equals("*")
+                    || name.equals(attribute.name())
+                    || (name.endsWith(".*") && attribute.name().regionMatches(0, name, 0, name.length() - 2)));
+        }
+    }
+
+    Map<String, Action> byName() {
+        return Map.of(
+                "ReceiveMessage", new Action(Action.Kind.OTHER, this::receive),
+                "DeleteMessage", settling(false, ReceiveActions::deletion),
+                "DeleteMessageBatch", settling(true, ReceiveActions::deletion),
+                "ChangeMessageVisibility", settling(false, ReceiveActions::change),
+                "ChangeMessageVisibilityBatch", settling(true, ReceiveActions::change));
+    }
+
+    private Action.Step receive(SqsCall call, Parameters parameters) {
+        String name = QueueNames.topicIn(parameters, call);
+        int most = parameters.optionalNumber("MaxNumberOfMessages", 1, MOST_MESSAGES).orElse(1);
+        OptionalInt hideSeconds = QueueAttribute.VISIBILITY.in(parameters, "VisibilityTimeout");
+        OptionalInt waitSeconds = QueueAttribute.WAIT.in(parameters, "WaitTimeSeconds");
+        var selection = new Selection(
+                Stream.concat(parameters.texts("AttributeNames").stream(), parameters.texts("MessageSystemAttributeNames").stream()).toList(),
+                parameters.texts("MessageAttributeNames"));
+        // It means nothing to a standard queue.
+        parameters.optionalText("ReceiveRequestAttemptId");
+        return () -> queues.with(call, name, AclOperation.READ, topic -> {
+            var wanted = new SqsDesk.Wanted(
+                    most,
+                    Math.min(MAX_REPLY_BYTES, call.tenancy.share().replies().allowance()),
+                    1000 * hideSeconds.orElse(QueueAttribute.VISIBILITY.of(topic)),
+                    1000 * waitSeconds.orElse(QueueAttribute.WAIT.of(topic)));
+            SqsDesk.Poll poll = desk.receive(topic, wanted, readerOf(call, topic));
+            call.whenHurried(poll::hurry);
+            return poll.answer().thenComposeAsync(answer -> deliver(call, topic, QueueAccess.requireOk(answer), selection), call.loop());
+        });
+    }
+
+    private static SqsDesk.Client readerOf(SqsCall call, Topic topic) {
+        SqsDesk.Client client = QueueAccess.clientOf(call, topic, AclOperation.READ, false);
+        return () -> {
+            SqsResult admission = client.admit();
+            boolean mustWait = call.tenancy.share().replies().isExhausted() || call.tenancy.allowance().readDebtMillis(topic) > 0;
+            return admission == SqsResult.OK && mustWait ? SqsResult.THROTTLED : admission;
+        };
+    }
+
+    /** Messages whose client has just left are made visible again, since some frameworks hide theirs for half an hour. */
+    private CompletableFuture<Map<String, Object>> deliver(SqsCall call, Topic topic, SqsAnswer answer, Selection selection) {
+        if (!call.may(AclOperation.READ, topic.name()) || (!answer.deliveries().isEmpty() && call.cancellation.isGone())) {
+            desk.giveBack(topic, answer.deliveries());
+            throw call.may(AclOperation.READ, topic.name())
+                    ? SqsError.SERVICE_UNAVAILABLE.because("The client has closed its side of the connection.")
+                    : QueueAccess.denied(call, topic.name(), AclOperation.READ);
+        }
+        if (answer.deliveries().isEmpty()) {
+            return WatchedFuture.completedFuture(Map.of());
+        }
+        int bytes = answer.sizeBytes();
+        call.tenancy.allowance().oweForRead(topic, bytes);
+        call.tenancy.allowance().billRead(topic, bytes);
+        call.holdForReply(bytes);
+        return WatchedFuture.supplyAsync(
+                () -> Map.of("Messages", answer.deliveries().stream().map(each -> resultOf(each, topic, selection)).toList()),
+                call.executorFor(bytes));
+    }
+
+    /** No row has the time of a message's first receive, so ApproximateFirstReceiveTimestamp is left out. */
+    private static Map<String, Object> resultOf(SqsAnswer.Delivery delivery, Topic topic, Selection selection) {
+        MessageLayout.Content content = MessageLayout.read(delivery, topic);
+        Map<String, Object> message = new LinkedHashMap<>();
+        message.put("MessageId", content.id());
+        message.put("ReceiptHandle", new ReceiptHandle(topic.id(), delivery.offset(), delivery.number()).encode());
+        message.put("MD5OfBody", Digests.md5(content.bodyBytes()));
+        message.put("Body", content.body());
+
+        Map<String, String> system = new LinkedHashMap<>();
+        system.put("SenderId", topic.tenant());
+        system.put("SentTimestamp", Long.toString(content.sentMillis()));
+        system.put("ApproximateReceiveCount", Integer.toString(delivery.number()));
+        if (content.trace() instanceof String trace) {
+            system.put(SendActions.TRACE, trace);
+        }
+        system.keySet().removeIf(name -> !selection.hasSystem(name));
+        if (!system.isEmpty()) {
+            message.put("Attributes", system);
+        }
+
+        List<MessageAttribute> attributes = content.attributes().stream().filter(selection::has).toList();
+        if (!attributes.isEmpty()) {
+            message.put("MD5OfMessageAttributes", MessageAttribute.md5Of(attributes));
+            message.put("MessageAttributes", attributes.stream().collect(Collectors.toMap(MessageAttribute::name, MessageAttribute::toResult)));
+        }
+        return message;
+    }
+
+    private static Change deletion(Parameters entry) {
+        return new Change(ReceiptHandle.parse(entry.text("ReceiptHandle")), Settlement.DELETE);
+    }
+
+    private static Change change(Parameters entry) {
+        int seconds = entry.number("VisibilityTimeout", QueueAttribute.VISIBILITY.least, QueueAttribute.VISIBILITY.most);
+        return new Change(ReceiptHandle.parse(entry.text("ReceiptHandle")), 1000 * seconds);
+    }
+
+    private Action settling(boolean isBatch, Function<Parameters, Change> read) {
+        return new Action(Action.Kind.OTHER, (call, parameters) -> {
+            String name = QueueNames.topicIn(parameters, call);
+            Entries<Change> changes = Entries.of(parameters, isBatch, read);
+            Function<Topic, CompletableFuture<Map<String, Object>>> work = topic -> settle(call, topic, changes);
+            // A handle that doesn't fit may be of a new queue of this name, which this node has yet to hear of.
+            return () -> queues.with(call, name, AclOperation.READ, topic ->
+                    changes.values().stream().allMatch(change -> change.handle.topicId().equals(topic.id()))
+                            ? work.apply(topic)
+                            : queues.afterSync(call, () -> work.apply(queues.require(call, name, AclOperation.READ))));
+        });
+    }
+
+    private CompletableFuture<Map<String, Object>> settle(SqsCall call, Topic topic, Entries<Change> changes) {
+        Entries<Settlement> entries = changes.map(change -> {
+            if (!change.handle.topicId().equals(topic.id())) {
+                throw SqsError.RECEIPT_HANDLE_IS_INVALID.because("The receipt handle is of another queue.");
+            }
+            return new Settlement(change.handle.offset(), change.handle.delivery(), change.hideMillis);
+        });
+        List<Settlement> settlements = entries.values();
+        if (settlements.isEmpty()) {
+            return WatchedFuture.completedFuture(entries.toResult(_ -> Map.of()));
+        }
+        boolean isHarmfulIfLate = settlements.getFirst().hideMillis() != Settlement.DELETE;
+        return desk.settle(topic, settlements, QueueAccess.clientOf(call, topic, AclOperation.READ, isHarmfulIfLate))
+                .thenApplyAsync(answer -> resultOf(entries, QueueAccess.requireOk(answer).notInFlight()), call.loop());
+    }
+
+    private static Map<String, Object> resultOf(Entries<Settlement> entries, List<Integer> notInFlight) {
+        PrimitiveIterator.OfInt places = IntStream.range(0, Integer.MAX_VALUE).iterator();
+        return entries.map(settlement -> {
+                    if (notInFlight.contains(places.nextInt())) {
+                        throw SqsError.MESSAGE_NOT_INFLIGHT.because("The message has been deleted, or this receipt's visibility timeout has ended.");
+                    }
+                    return settlement;
+                })
+                .toResult(_ -> Map.of());
+    }
+}

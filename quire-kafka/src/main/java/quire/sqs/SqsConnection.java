@@ -1,0 +1,174 @@
+package quire.sqs;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import quire.kafka.net.HttpSocket;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.buffer.Unpooled;
+
+/** One HTTP connection. It serves a request at a time, and closes after a refusal that has left a body unread. */
+final class SqsConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(SqsConnection.class);
+    private static final int MAX_LINE_BYTES = 8 << 10;
+    private static final int MAX_HEADER_BYTES = 8 << 10;
+    private static final int MAX_PIECE_BYTES = 256 << 10;
+
+    /** Closing with bytes unread resets the connection, and its client could lose the refusal. */
+    private static final int LINGER_MILLIS = 500;
+
+    private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
+    final SqsServer server;
+    final HttpSocket socket;
+    final Authenticator authenticator;
+
+    private final Channel channel;
+    private @Nullable Tenancy tenancy;
+    private @Nullable Exchange exchange;
+
+    /** Since the last request began, or its reply did. */
+    private int seconds;
+
+    private boolean isWriting;
+    private boolean isLastRequest;
+
+    SqsConnection(SqsServer server, HttpSocket socket) {
+        this.server = server;
+        this.socket = socket;
+        this.channel = socket.channel();
+        this.authenticator = new Authenticator(server.tls, server.locator.catalog().tenants(), socket.loop().clock(), socket.client());
+    }
+
+    static ChannelHandler newDecoder() {
+        return new HttpRequestDecoder(new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_PIECE_BYTES));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (message instanceof HttpRequest request) {
+                begin(new RequestHead(request));
+            }
+            if (message instanceof HttpContent piece && exchange instanceof Exchange current) {
+                current.take(piece);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    /** No SQS client pipelines, so one that does gets the first answer and a close. */
+    private void begin(RequestHead head) {
+        if (exchange != null || isLastRequest) {
+            isLastRequest = true;
+            read(false);
+            return;
+        }
+        seconds = 0;
+        isLastRequest = !head.http().protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(head.http());
+        var begun = new Exchange(this, head);
+        exchange = begun;
+        begun.begin();
+    }
+
+    /** @throws SqsException if the tenant may have no further connection */
+    Tenancy tenancyFor(Authenticator.Identity identity) {
+        if (!(tenancy instanceof Tenancy known && known.isFor(identity))) {
+            endTenancy();
+            tenancy = Tenancy.begin(identity, socket, server.accounts);
+        }
+        return Objects.requireNonNull(tenancy);
+    }
+
+    private void endTenancy() {
+        if (tenancy != null) {
+            tenancy.end(socket);
+            tenancy = null;
+        }
+    }
+
+    void read(boolean isWanted) {
+        if (isWanted != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(isWanted);
+        }
+    }
+
+    void askForBody() {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE), channel.voidPromise());
+    }
+
+    /** @param onSent runs once the socket has taken it, or has closed */
+    void send(HttpReply reply, boolean mustClose, Runnable onSent) {
+        isLastRequest |= mustClose;
+        isWriting = true;
+        seconds = 0;
+        ByteBuf bytes = reply.encode(channel.alloc(), isLastRequest, socket.loop().clock().wallMillis());
+        socket.countReply(bytes.readableBytes());
+        channel.writeAndFlush(bytes).addListener(written -> {
+            isWriting = false;
+            exchange = null;
+            onSent.run();
+            if (!written.isSuccess() || (isLastRequest && !mustClose)) {
+                channel.close();
+            } else if (isLastRequest) {
+                // An unauthenticated connection is ended if it sends much.
+                read(tenancy != null);
+                var _ = socket.loop().after(LINGER_MILLIS, channel::close);
+            }
+        });
+    }
+
+    void dismiss() {
+        isLastRequest = true;
+        if (exchange == null) {
+            channel.close();
+        } else {
+            exchange.hurry();
+        }
+    }
+
+    void onSecond() {
+        seconds++;
+        boolean isOverdue = exchange == null
+                ? seconds > server.limits.idleTimeout().toSeconds()
+                : isWriting ? seconds > server.limits.stallTimeout().toSeconds() : exchange.isStalled(seconds);
+        if (isOverdue || (exchange == null && authenticator.hasLostKey())) {
+            channel.close();
+        } else if (exchange != null) {
+            exchange.hurryIfRevoked();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (exchange != null) {
+            exchange.abandon();
+        }
+        endTenancy();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Closing the connection from {} after an unexpected error", socket.client(), cause);
+        }
+        channel.close();
+    }
+}
