@@ -20,6 +20,15 @@
       <artifactId>junit-jupiter-api</artifactId>
       <version>6.1.3</version>
     </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>sqs</artifactId>
+      <version>${aws.version}</version>
+      <exclusions>
+        <exclusion><groupId>software.amazon.awssdk</groupId><artifactId>netty-nio-client</artifactId></exclusion>
+        <exclusion><groupId>software.amazon.awssdk</groupId><artifactId>apache5-client</artifactId></exclusion>
+      </exclusions>
+    </dependency>
     <!-- Kafka's command-line tools, without Connect and Log4j. The rest of what they need is here already. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -1,5 +1,7 @@
 package quire.kafka;
 
+import quire.feature.queues.SqsDesk;
+
 import quire.sqs.SqsServer;
 
 import java.io.IOException;
@@ -21,23 +23,24 @@ import quire.security.admission.UnauthenticatedConnection;
 public final class KafkaServer implements AutoCloseable {
     private final ClientPort port;
     private final FrontEnd frontEnd;
- private final SqsServer sqs;
+ private final @Nullable SqsServer sqs;
 
-    private KafkaServer(ClientPort port, FrontEnd frontEnd, SqsServer sqs) {
+    private KafkaServer(ClientPort port, FrontEnd frontEnd, @Nullable SqsServer sqs) {
  this.sqs = sqs;
         this.port = port;
         this.frontEnd = frontEnd;
     }
 
-    /** For a server that lists no groups. */
+    /** For a server that lists no groups, and has no SQS queues. */
     public static KafkaServer start(
             KafkaConfig config, Broker broker, Supplier<QuorumView> quorum, List<ApiSpec> groupApis, @Nullable Tls tls)
             throws IOException {
-        return start(config, broker, quorum, groupApis, new UnadvertisedBrokers(System::nanoTime), tls);
+        return start(config, broker, quorum, groupApis, new UnadvertisedBrokers(System::nanoTime), null, tls);
     }
 
     /**
      * @param quorum called on an event loop, so it must not block
+     * @param sqsDesk null to close the connections that speak HTTP
      * @param tls null to serve everybody, in the clear and without a login
      * @throws IOException with a one-line message, if the port can't be bound
      */
@@ -46,16 +49,15 @@ public final class KafkaServer implements AutoCloseable {
             Broker broker,
             Supplier<QuorumView> quorum,
             List<ApiSpec> groupApis,
-            UnadvertisedBrokers unadvertised,
-            @Nullable Tls tls)
+            UnadvertisedBrokers unadvertised, @Nullable SqsDesk sqsDesk, @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
         var frontEnd = new FrontEnd(config, broker, port.loops(), quorum, groupApis, unadvertised, tls);
-        var sqs = new SqsServer(frontEnd.locator, frontEnd.accounts, port.loops(), config.limits(), tls);
+        SqsServer sqs = sqsDesk == null ? null : new SqsServer(sqsDesk, frontEnd.locator, frontEnd.accounts, port.loops(), config.limits(), tls);
  port.open(
                 tls == null
                         ? trusting(frontEnd.trustedSessions())
-                        : new SaslGate(tls, frontEnd.locator, frontEnd.accounts, frontEnd.routes), sqs::serve, tls); return new KafkaServer(port, frontEnd, sqs);
+                        : new SaslGate(tls, frontEnd.locator, frontEnd.accounts, frontEnd.routes), sqs == null ? socket -> socket.channel().close() : sqs::serve, tls); return new KafkaServer(port, frontEnd, sqs);
     }
 
     private static ClientSession.Reception trusting(Supplier<ClientSession> sessions) {
@@ -105,7 +107,9 @@ public final class KafkaServer implements AutoCloseable {
     /** Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. */
     @Override
     public void close() {
-        sqs.dismissClients().join();
+        if (sqs != null) {
+ sqs.dismissClients().join();
+}
  port.close();
     }
 }

@@ -1,5 +1,7 @@
 package quire.sqs;
 
+import io.netty.handler.codec.http.HttpUtil;
+
 import org.apache.kafka.common.protocol.ApiKeys;
 import java.util.Arrays;
 import quire.kafka.quota.ConnectionAllowance;

@@ -1,5 +1,7 @@
 package quire.sqs;
 
+import io.netty.handler.codec.http.HttpUtil;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 

@@ -1,5 +1,7 @@
 package quire.sqs;
 
+import java.time.DateTimeException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;

@@ -1,5 +1,7 @@
 package quire.sqs;
 
+import io.netty.handler.codec.http.HttpUtil;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

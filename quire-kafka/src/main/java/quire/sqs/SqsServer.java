@@ -43,12 +43,12 @@ public final class SqsServer {
     private final Map<Loop, LoopConnections> byLoop = new HashMap<>();
 
     /** @param tls null while authentication is off */
-    public SqsServer(PartitionLocator locator, Accounts accounts, List<Loop> loops, KafkaConfig.Limits limits, @Nullable Tls tls) {
+    public SqsServer(SqsDesk desk, PartitionLocator locator, Accounts accounts, List<Loop> loops, KafkaConfig.Limits limits, @Nullable Tls tls) {
         this.locator = locator;
         this.accounts = accounts;
         this.limits = limits;
         this.tls = tls;
-        SqsDesk desk = locator.broker().service(SqsDesk.class);
+        
         desk.attach(new StoredMessages(accounts));
         var queues = new QueueAccess(locator);
         actions.putAll(new QueueActions(locator, queues, desk).byName());

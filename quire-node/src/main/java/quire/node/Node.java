@@ -1,5 +1,7 @@
 package quire.node;
 
+import quire.feature.queues.SqsDesk;
+
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -104,7 +106,7 @@ public final class Node implements NodeView {
         this.omissionFiles = UnadvertisedBrokerFiles.keep(config.data(), groups.unadvertised());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(
-                kafkaConfig(), host.broker(), this::quorumView, groups.specs(), groups.unadvertised(), tls);
+                kafkaConfig(), host.broker(), this::quorumView, groups.specs(), groups.unadvertised(), host.broker().service(SqsDesk.class), tls);
         this.billing = new NodeBilling(config, host, kafka.accounts());
         shareQuotas(host, kafka, groups);
         Path store = config.data().resolve("store");

@@ -70,7 +70,10 @@ public final class Attempt {
     /** Whether it goes through a front end, which takes only {@link KafkaBatches}. */
     boolean isOverTheWire;
 
-    boolean committed;
+    /** Whether its node may send the very same batch again, as it does for SQS's clients. */
+ boolean mayBeRepeated;
+
+ boolean committed;
 
     @Nullable
     AppendResult result;

@@ -1,5 +1,8 @@
 package quire.simulator;
 
+import quire.feature.queues.SqsTopics;
+import quire.model.metadata.Topic;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -55,7 +58,9 @@ final class CompactionWorkload implements Workload {
         var command = new AdminCommand.ConfigureTopic(
                 random.oneOf(cluster.partitions()).topic().number(), settings(), List.of());
         SimulatedNode node = random.oneOf(cluster.nodes());
-        if (node.isRunning()) {
+        // The front end refuses to compact an SQS queue.
+        boolean isQueue = cluster.consensus.committed().catalog().topic(command.number()) instanceof Topic topic && SqsTopics.isQueue(topic);
+        if (node.isRunning() && !isQueue) {
             world.note(() -> "OPERATOR " + command);
             node.broker().administer(List.of(command), 1000);
         }

@@ -8,6 +8,7 @@ package quire.simulator;
  * @param lastRelease whether the cluster starts at the last release's cluster version
  * @param earlyLoss whether a journal loses acknowledged messages before the usual faults begin
  * @param frontEnd whether the nodes have front ends, and clients that send them Kafka's bytes. Seeds from {@link #FIRST_FRONT_END_SEED} on do.
+ * @param sqs whether two topics are SQS queues, with clients. Seeds from {@link #FIRST_SQS_SEED} on have them.
  */
 record Extras(
         boolean checksAfterLosses,
@@ -15,10 +16,13 @@ record Extras(
         boolean largeMessages,
         boolean lastRelease,
         boolean earlyLoss,
-        boolean frontEnd) {
+        boolean frontEnd,
+ boolean sqs) {
     static final long FIRST_SEED = 10_000_001;
     static final long FIRST_FRONT_END_SEED = 20_000_001;
-    static final Extras NONE = new Extras(false, false, false, false, false, false);
+    static final long FIRST_SQS_SEED = 30_000_001;
+
+    static final Extras NONE = new Extras(false, false, false, false, false, false, false);
 
     static Extras of(long seed) {
         var dice = new RandomStream(seed, "extras");
@@ -30,6 +34,7 @@ record Extras(
                         dice.chance(0.1),
                         dice.chance(0.3),
                         dice.chance(0.25),
-                        seed >= FIRST_FRONT_END_SEED);
+                        seed >= FIRST_FRONT_END_SEED,
+ seed >= FIRST_SQS_SEED);
     }
 }

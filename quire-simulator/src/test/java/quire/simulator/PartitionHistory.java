@@ -109,7 +109,7 @@ final class PartitionHistory {
     }
 
     void onBatch(Attempt attempt, byte[] bytes) {
-        if (attempt.committed || attempt.wasRefusedForGood()) {
+        if ((attempt.committed && !attempt.mayBeRepeated) || attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed twice, or though answered with %s", attempt, attempt.result);
         }
         attempt.committed = true;

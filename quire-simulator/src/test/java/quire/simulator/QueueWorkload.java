@@ -1,5 +1,7 @@
 package quire.simulator;
 
+import java.util.function.BiConsumer;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +35,9 @@ final class QueueWorkload implements Workload {
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final Set<NodeProcess> hosted = Collections.newSetFromMap(new IdentityHashMap<>());
     private boolean isTending;
+
+    /** By group, who else hears of dead letters: of their messages' offsets, and of the batch that holds them. */
+    final Map<String, BiConsumer<List<Long>, Attempt>> letterWatchers = new HashMap<>();
 
     QueueWorkload(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -86,7 +91,7 @@ final class QueueWorkload implements Workload {
         workers.forEach(SimulatedWorker::keepWorking);
     }
 
-    private void attachHosts() {
+    void attachHosts() {
         for (SimulatedNode node : cluster.nodes()) {
             if (node.process() instanceof NodeProcess process && hosted.add(process)) {
                 process.broker.service(QueueDesk.class).attach(new Host(process));
@@ -186,6 +191,7 @@ final class QueueWorkload implements Workload {
             queues.stream()
                     .filter(queue -> queue.group.equals(postmark.group()))
                     .forEach(queue -> queue.onDeadLetters(offsets, letters));
+ letterWatchers.getOrDefault(postmark.group(), (_, _) -> {}).accept(offsets, letters);
             return new QueueHost.Letters(
                     new BatchBytes(letters.toBatch()),
                     offsets.stream()

@@ -335,8 +335,12 @@ public final class SimulatedPartition {
 
     /** For a batch that a node writes for itself. No client hears how that ends, so it counts as timed out. */
     Attempt attemptVia(NodeProcess process, Attempt.Content content) {
+        return attemptVia(process, content, world.now());
+    }
+
+    Attempt attemptVia(NodeProcess process, Attempt.Content content, long stampedAt) {
         List<Attempt> attempts = cluster.invariants.attempts();
-        attempts.add(new Attempt(attempts.size(), this, content, process, world.now(), world.now()));
+        attempts.add(new Attempt(attempts.size(), this, content, process, world.now(), stampedAt));
         attempts.getLast().result = AppendResult.refused(Outcome.TIMED_OUT);
         attempts.getLast().answeredAt = world.now();
         return attempts.getLast();

@@ -82,15 +82,24 @@ enum Situation {
     RETRY_ACKNOWLEDGED_BY_ANOTHER_FRONT_END,
     CLIENT_SENT_AWAY,
     REPLY_WAITS_FOR_ITS_READER,
-    FETCH_SESSION_CONTINUED;
+    FETCH_SESSION_CONTINUED,
+    SQS_MESSAGE_DELETED_UNDER_A_LATER_LEADER,
+    SQS_TIMEOUT_EXTENDED_AFTER_A_MOVE,
+    SQS_POLL_WOKEN,
+    SQS_DEAD_LETTER_WRITTEN,
+    SQS_QUEUE_PURGED;
 
     /** Those that need no {@link Extras}. */
     static EnumSet<Situation> usual() {
-        return EnumSet.complementOf(EnumSet.range(ALL_FEATURES_AT_ONCE, FETCH_SESSION_CONTINUED));
+        return EnumSet.complementOf(EnumSet.range(ALL_FEATURES_AT_ONCE, SQS_QUEUE_PURGED));
     }
 
     static EnumSet<Situation> ofFrontEnds() {
         return EnumSet.range(RETRY_ACKNOWLEDGED_BY_ANOTHER_FRONT_END, FETCH_SESSION_CONTINUED);
+    }
+
+    static EnumSet<Situation> ofSqs() {
+        return EnumSet.range(SQS_MESSAGE_DELETED_UNDER_A_LATER_LEADER, SQS_QUEUE_PURGED);
     }
 
     static EnumSet<Situation> ofExtras() {

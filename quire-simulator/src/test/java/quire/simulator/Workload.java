@@ -10,7 +10,8 @@ import java.util.Optional;
 interface Workload {
     /** A feature adds a line here. */
     static List<Workload> all(SimulatedCluster cluster, MoveWorkload moves, UsageWorkload usage) {
-        return List.of(
+        var queues = new QueueWorkload(cluster);
+ return List.of(
                 moves,
                 usage,
                 new QuotaWorkload(cluster),
@@ -21,10 +22,11 @@ interface Workload {
                 new TieringWorkload(cluster),
                 new BackupWorkload(cluster),
                 new AccessWorkload(cluster),
-                new QueueWorkload(cluster),
-                new TransactionWorkload(cluster),
+                queues,
+ new TransactionWorkload(cluster),
                 new CompactionWorkload(cluster),
-                new FrontEndWorkload(cluster));
+                new FrontEndWorkload(cluster),
+ new SqsWorkload(cluster, queues));
     }
 
     /** The first topics exist, and no fault has struck yet. */

@@ -1,5 +1,10 @@
 package quire.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import quire.security.AccessKey;
+import quire.security.AccessKeys;
+import quire.http.Json;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,6 +38,7 @@ public final class ClusterSecurity {
         Path authorities = folder.resolve(Secrets.AUTHORITIES);
         try {
             DevelopmentSecrets.makeCertificates(folder);
+ Secrets.writePrivately(folder.resolve(Secrets.SQS_KEY), AccessKeys.newSecret());
             String password = OperatorCommand.add(Tenant.OPERATOR, folder.resolve(Secrets.OPERATORS));
             operator = new ClientLogin(Tenant.OPERATOR, password, authorities);
             trust = Pem.trusting(Files.readString(authorities));
@@ -61,6 +67,14 @@ public final class ClusterSecurity {
                     .map(line -> line.split(","))
                     .map(row -> new ClientLogin(row[0], row[1], operator.authorities()))
                     .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public AccessKey accessKeyOf(String login) {
+        try {
+            return Json.read(quire("tenant", "access-key", login, "--json").checked().getBytes(UTF_8), AccessKey.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
