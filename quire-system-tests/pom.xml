@@ -29,6 +29,11 @@
         <exclusion><groupId>software.amazon.awssdk</groupId><artifactId>apache5-client</artifactId></exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${aws.version}</version>
+    </dependency>
     <!-- Kafka's command-line tools, without Connect and Log4j. The rest of what they need is here already. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>

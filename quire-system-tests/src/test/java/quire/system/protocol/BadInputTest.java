@@ -58,7 +58,12 @@ class BadInputTest {
             try (Socket browser = new Socket(leader.host(), leader.port())) {
                 browser.setSoTimeout(20_000);
                 browser.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
-                assertThat(browser.getInputStream().read()).isEqualTo(-1);
+                assertThat(new String(browser.getInputStream().readAllBytes(), StandardCharsets.US_ASCII)).startsWith("HTTP/1.1 400");
+            }
+            try (Socket other = new Socket(leader.host(), leader.port())) {
+                other.setSoTimeout(20_000);
+                other.getOutputStream().write("SSH-2.0-other\r\n".getBytes(StandardCharsets.US_ASCII));
+                assertThat(other.getInputStream().read()).isEqualTo(-1);
             }
 
             assertThat(neighbour
