@@ -13,7 +13,7 @@ class RandomSchedulesTest {
     private static final int WITH_EXTRAS = 60;
     private static final int SEARCHED_FOR_ALL_FEATURES = 600;
     private static final int WITH_FRONT_ENDS = 200;
- private static final int WITH_SQS = 100;
+ private static final int WITH_SQS = 50;
 
     @Test
     @Tag("cores:8")

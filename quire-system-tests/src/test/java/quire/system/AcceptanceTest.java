@@ -34,6 +34,19 @@ class AcceptanceTest {
         assertPasses("librdkafka");
     }
 
+    @Test
+    void sqsClientsAndFrameworksWorkThroughTheFrontDoor() throws IOException {
+        assertPasses("sqs");
+    }
+
+    @Test
+    void aCurrentBoto3TheAwsCommandLineAndCeleryWork() throws IOException {
+        assumeTrue(
+                Files.exists(Distribution.checkout().resolve(".tools/sqs/bin/celery")),
+                "bin/install-clients installs them where there is micromamba");
+        assertPasses("sqs-python");
+    }
+
     private void assertPasses(String... suites) throws IOException {
         try (PortBlock ports = PortBlock.reserve()) {
             Path output = dir.resolve("output");

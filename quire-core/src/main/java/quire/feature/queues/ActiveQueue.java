@@ -1,5 +1,7 @@
 package quire.feature.queues;
 
+import quire.feature.tiering.bucket.Loan;
+
 import quire.feature.queues.delivery.QueueSettings;
 
 import java.util.LinkedHashSet;

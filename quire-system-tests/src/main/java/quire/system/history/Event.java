@@ -154,6 +154,21 @@ public sealed interface Event {
     /** Names the message that it is a copy of. */
     record DeadLetter(String partition, long offset, int checksum) implements Event {}
 
+    /** A message was sent through SQS's API. Its body is made of its number. */
+    record SqsSend(long askedAt, long at, long number, int delaySeconds, boolean confirmed) implements Event {}
+
+    /** @param copy names the stored message. A failover may store one twice, and a dead letter is another copy. */
+    record SqsDelivery(long askedAt, long at, long number, String copy, int count, int hideSeconds) implements Event {}
+
+    /** A deletion, or a change of the visibility timeout, by the receipt of a copy's {@code count}th delivery. */
+    record SqsSettlement(long askedAt, long at, String copy, int count, int hideSeconds, boolean confirmed) implements Event {
+        public static final int DELETE = -1;
+
+        public boolean deletes() {
+            return hideSeconds == DELETE;
+        }
+    }
+
     /** A member of a group took a partition to be its own. */
     record Owned(long from, long until, String group, String member, String partition) implements Event {}
 

@@ -44,6 +44,7 @@ public final class Recorder implements AutoCloseable {
     private final Operator operator;
     private final RebornTopic reborn;
     private final @Nullable QueueLoad queues;
+ private final @Nullable SqsLoad sqs;
     private final @Nullable CompactedLoad compacted;
     private final @Nullable TransactionalLoad transactional;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
@@ -76,6 +77,10 @@ public final class Recorder implements AutoCloseable {
         transactional = workload.transactions || shared != null ? startTransactions(shared, workload) : null;
         if (shared != null) {
             shared.start();
+        }
+        sqs = workload.sqs ? new SqsLoad(session, operator, nodes, topics.run) : null;
+        if (sqs != null) {
+            sqs.start(!workload.noMoves);
         }
         if (workload.thorough) {
             session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
@@ -126,7 +131,10 @@ public final class Recorder implements AutoCloseable {
         if (queues != null) {
             queues.finish();
         }
-        if (compacted != null) {
+        if (sqs != null) {
+ sqs.finish();
+}
+ if (compacted != null) {
             compacted.readAll();
         }
         if (transactional != null) {

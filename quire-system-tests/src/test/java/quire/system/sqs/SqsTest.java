@@ -252,7 +252,7 @@ class SqsTest {
         Await.until("all have come", Duration.ofSeconds(30), () -> messages.addAll(queue.receive(1)) && messages.size() >= 3);
 
         assertThat(messages).extracting(Message::body).startsWith("text", "/w==").hasSize(3);
-        assertThat(messages.subList(1, 3)).extracting(each -> each.messageAttributes().get("Quire.Encoding").stringValue()).containsExactly("base64", "omitted");
+        assertThat(messages.subList(1, 3)).extracting(each -> each.messageAttributes().get("Quire.Encoding")).extracting(MessageAttributeValue::stringValue).containsExactly("base64", "omitted");
     }
 
     @Test

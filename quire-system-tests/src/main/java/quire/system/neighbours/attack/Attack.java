@@ -39,12 +39,15 @@ public enum Attack {
     UNFINISHED_PEER_HELLOS(10_000),
     SILENT_CROWD(8000),
     HELLO_CROWD(8000),
-    GENERATED(200),
+    SQS_SMALL_REQUESTS(1000),
+ SQS_LARGE_MESSAGES(200),
+ SQS_WITHOUT_A_KEY(1000),
+ GENERATED(200),
     /** Last, since the disks stay full. */
     FILLING_DISKS(100);
 
     private static final int PEER_PORT = 1;
-    private static final int HTTP_PORT = 3;
+    static final int HTTP_PORT = 3;
 
     private final int leastSent;
 
@@ -75,8 +78,7 @@ public enum Attack {
                             ABANDONED_SEARCHES,
                             INFLATING_BATCHES,
                             LARGEST_MESSAGES,
-                            LARGE_OFFSET_METADATA,
-                            TOPIC_CHURN -> tally.containsKey(Attacker.SERVED);
+                            LARGE_OFFSET_METADATA, SQS_SMALL_REQUESTS, SQS_LARGE_MESSAGES, TOPIC_CHURN -> tally.containsKey(Attacker.SERVED);
                     case FILLING_DISKS -> tally.containsKey(Errors.KAFKA_STORAGE_ERROR.name());
                     default ->
                         tally.entrySet().stream()
@@ -121,6 +123,9 @@ public enum Attack {
                 flood(attacker, StrangerAttack.UNFINISHED_HELLO, all.getFirst() + PEER_PORT, 19_000, 0, 5000);
             case SILENT_CROWD -> flood(attacker, StrangerAttack.SILENCE, all.getFirst(), 8000, 5000, 0);
             case HELLO_CROWD -> flood(attacker, StrangerAttack.HELLO_THEN_SILENCE, all.getFirst(), 8000, 5000, 0);
+            case SQS_SMALL_REQUESTS -> new SqsAttacks(attacker).smallRequests();
+            case SQS_LARGE_MESSAGES -> new SqsAttacks(attacker).largeMessages();
+            case SQS_WITHOUT_A_KEY -> new SqsAttacks(attacker).withoutAKey();
             case GENERATED -> generated(attacker);
             case FILLING_DISKS -> DataAttacks.fillDisks(attacker);
         }

@@ -1,0 +1,2 @@
+/** Load for SQS's API. */
+package quire.system.sqs;

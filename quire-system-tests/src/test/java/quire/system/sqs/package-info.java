@@ -1,2 +1,0 @@
-/** SQS's API, through Amazon's own client and by hand. */
-package quire.system.sqs;
