@@ -95,7 +95,7 @@ def messages():
     show("the same id", lambda: message["MessageId"] == sent["MessageId"])
     show("system attributes", lambda: sorted(message["Attributes"]))
     [message] = receive(url, MessageAttributeNames=["shop.*"], WaitTimeSeconds=5)
-    show("some attributes", lambda: [sorted(message["MessageAttributes"]), message["MD5OfMessageAttributes"]])
+    show("some attributes", lambda: [sorted(message.get("MessageAttributes", [])), message.get("MD5OfMessageAttributes")])
     show("an illegal character", lambda: send(url, "\x01"))
     show("an empty body", lambda: send(url, ""))
     show("over a MiB", lambda: send(url, "x" * (1024 * 1024 + 1)))

@@ -70,8 +70,9 @@ final class Parameters {
         return map(name, item -> new Parameters(as(Map.class, name, item)));
     }
 
-    private List<?> list(String name) {
-        return values.remove(name) instanceof Object value ? as(List.class, name, value) : List.of();
+    /** In a form, an empty list is its name with no value. */
+ private List<?> list(String name) {
+ return values.remove(name) instanceof Object value && !value.equals("") ? as(List.class, name, value) : List.of();
     }
 
     private <T> SortedMap<String, T> map(String name, Function<Object, T> read) {

@@ -89,9 +89,10 @@ public final class CopySource {
         int budget = replyBytes;
         for (OffsetRange range : request.ranges()) {
             Partition partition = replica.state().partition(range.partitionId());
-            if (partition == null) {
-                // Deleted since, unless this replica just hasn't got that far.
-                if (point.position() < request.position()) {
+            boolean isBehind = point.position() < request.position();
+            if (partition == null || (!isBehind && partition.nextOffset() < range.to())) {
+                // Deleted since, and perhaps a later cleaned copy has its id, unless this replica just hasn't got that far.
+                if (isBehind) {
                     remaining.add(range);
                 }
                 continue;

@@ -1,5 +1,8 @@
 package quire.simulator.scenarios;
 
+import quire.protocol.CopyMessage;
+import quire.model.OffsetRange;
+
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,5 +41,25 @@ class CopySourceOrderTest {
 
         assertThat(orders.leader()).isEqualTo(useless);
         assertThat(asked).containsExactly(useless.id(), leader.id());
+    }
+
+    /** Or a replica that wants a dropped copy's batches would ask for ever, once a shorter copy has taken that id. */
+    @Test
+    void offsetsThatASourceHasPassedWithoutHavingThemAreNotLeftOwing() {
+        var cluster = SimulatedCluster.withNodes(3).start();
+        SimulatedPartition orders = cluster.createPartition("shop.orders");
+        orders.fill(3);
+        List<CopyMessage.SomeBatches> answers = new ArrayList<>();
+        cluster.network().hold(sent -> sent.message() instanceof CopyMessage.SomeBatches answer && answers.add(answer));
+        var wanted = List.of(new OffsetRange(orders.id(), 7, 9));
+
+        for (long position : List.of(1L, Long.MAX_VALUE)) {
+            orders.leader().broker().receive(
+                    requireNonNull(orders.row().memberOn(orders.followers().getFirst().id())),
+                    new WantBatches(orders.journal(), 0, position, 1, position, wanted));
+            cluster.runFor(ofSeconds(1));
+        }
+
+        assertThat(answers).extracting(CopyMessage.SomeBatches::remaining).containsExactly(List.of(), wanted);
     }
 }

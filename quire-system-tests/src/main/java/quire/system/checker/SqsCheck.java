@@ -1,5 +1,10 @@
 package quire.system.checker;
 
+import java.util.stream.Collectors;
+import quire.system.history.Event;
+import java.util.List;
+import java.util.Map;
+
 /** Checks what SQS's clients were told. */
 final class SqsCheck {
     /** Journal time is in whole milliseconds, on several clocks. */

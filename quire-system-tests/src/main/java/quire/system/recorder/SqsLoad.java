@@ -1,5 +1,22 @@
 package quire.system.recorder;
 
+import java.util.concurrent.atomic.AtomicLong;
+import quire.system.Await;
+import java.util.Base64;
+import java.util.Collection;
+import java.time.Duration;
+import quire.system.history.Event;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import java.util.Optional;
+import quire.system.SqsClients;
+import java.util.function.Supplier;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.TopicPartition;
+import java.io.UncheckedIOException;
+
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;

@@ -1,5 +1,27 @@
 package quire.system.sqs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import quire.security.AccessKey;
+import java.util.ArrayList;
+import java.io.BufferedInputStream;
+import java.nio.ByteBuffer;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.io.EOFException;
+import java.net.InetAddress;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
+import quire.security.Scram;
+import java.net.Socket;
+import java.time.ZoneOffset;
+
 import javax.net.ssl.SSLContext;
 /** One connection that signs and sends JSON requests, at a small part of an SDK's cost. It is for floods and benchmarks. */
 public final class BareSqsClient implements AutoCloseable {

@@ -1,5 +1,25 @@
 package quire.system.sqs;
 
+import quire.security.AccessKey;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import quire.system.Await;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.Semaphore;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

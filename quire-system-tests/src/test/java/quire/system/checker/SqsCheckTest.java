@@ -1,5 +1,11 @@
 package quire.system.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import quire.system.history.Event;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class SqsCheckTest {
     private static final long SECOND = 1_000_000;
     private static final Event SENT = new Event.SqsSend(0, 1, 1, 0, true);

@@ -1,5 +1,16 @@
 package quire.system.sqs;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import quire.system.Await;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.List;
+import quire.system.NodeProcess;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.SqsClients;
+import org.junit.jupiter.api.Test;
+import quire.system.TestCluster;
+
 import software.amazon.awssdk.services.sqs.model.Message;
 import java.util.concurrent.Future;
 class SqsRestartTest {

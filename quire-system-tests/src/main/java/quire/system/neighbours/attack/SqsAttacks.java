@@ -1,4 +1,20 @@
 package quire.system.neighbours.attack;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import quire.security.AccessKey;
+import quire.system.Await;
+import quire.system.sqs.BareSqsClient;
+import java.util.Base64;
+import quire.security.ClientLogin;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.net.http.HttpClient;
+import java.io.IOException;
+import javax.net.ssl.SSLContext;
+import quire.http.Json;
+import java.util.Objects;
+import quire.security.Pem;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
