@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import quire.model.metadata.NodeInfo;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import quire.model.metadata.AdminCommand;
 import java.util.ArrayList;
@@ -104,10 +106,11 @@ class SqsCallsTest extends QueueStory {
         SimulatedNetwork.Hold late = holdFirst(SqsMessage.Purge.class);
         CompletableFuture<SqsAnswer> purged = deskOf(asked).purge(queue.topic(), PRESENT);
         cluster.runFor(ofMillis(10));
-        queue.moveTo(cluster.topology().journals().stream()
-                .filter(row -> row.kind() != JournalKind.GROUPS && row.id() != queue.journal() && row.leader() == queue.row().leader())
-                .findFirst().orElseThrow().id());
+        SimulatedNode leader = queue.leader();
+        leader.setDuty(NodeInfo.Duty.MAINTENANCE);
         assertThat(cluster.await(purged).result()).isEqualTo(SqsResult.OK);
+        leader.setDuty(NodeInfo.Duty.NORMAL);
+        cluster.runUntil(() -> queue.isServed() && queue.leader() == leader, ofSeconds(120));
         queue.fill(1);
 
         late.deliver();
